@@ -5,7 +5,7 @@ import os
 import pty
 import signal
 import uuid
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 from support.scripts import overlap
@@ -13,6 +13,8 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.client import Conflict, UnknownRun
+from lookahead.local import again
+from lookahead.store.local_batches import BatchFile, folder_of
 
 MARKS = """
     import os, subprocess, sys, time
@@ -246,3 +248,29 @@ def test_a_failed_install_is_said_once_and_stops_the_batch(place):
     outcome = place.scripts.cli(*place.words(map(str, range(1000)), "--max-live=3", *options), env=offline)
     assert outcome.code == 1 and outcome.stderr.count("could not be installed: ") == 1, outcome.stderr
     assert place.client.batch(place.name).state == "stopped" and place.client.batch(place.name).count("failed") <= 3
+
+
+def test_a_row_counts_as_its_run_now_stands(place):
+    assert place.scripts.cli(*place.words(["a", "bad"])).code == 1
+    assert place.cli("retry", "--wait", "--script", place.scripts.write("", "new.py"), f"{place.name}.2").code == 0
+    assert place.client.wait_batch(place.name).counts == {"succeeded": 2}
+    place.client.delete(f"{place.name}.1")
+    assert place.client.batch(place.name).counts == {"succeeded": 1, "deleted": 1}
+
+
+def test_a_local_batch_whose_rows_had_all_begun_goes_on_when_it_is_repeated(here):
+    process = here.scripts.start(*here.words(["wait"]))
+    wait_until(here.began)
+    process.send_signal(signal.SIGINT)
+    process.communicate()
+    here.go()
+    assert here.scripts.cli(*here.words(["wait"]))[:2] == (0, "row wait\n")
+
+
+def test_a_finished_row_is_replayed_if_its_output_had_not_reached_the_disk(here):
+    assert here.scripts.cli(*here.words(["a"]))[:2] == (0, "row a\n")
+    again.begin_log(f"{here.name}.1").close()  # As a power cut leaves it, along with the batch's next two values.
+    with closing(BatchFile(folder_of(here.name))) as batch:
+        batch.reopen()
+        batch.set_outcome(1, "running")
+    assert here.scripts.cli(*here.words(["a"]))[:2] == (0, "row a\n") and here.began() == ["a"]

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import textwrap
+import zipfile
 
 import pytest
 import uv
@@ -165,7 +166,7 @@ def test_a_console_script_of_a_dependency_is_taken_from_this_machine(write, subm
         ("def later():\n    from planner import cli", [], "jobs/run.py", "."),
         ("open('data/city.txt')", [], "jobs/run.py", "."),
         ("import sys", ["--in=data/city.txt"], "jobs/run.py", "."),
-        ("open('beside.txt'), 'data'", [], "run.py", ""),
+        ("open('beside.txt')", [], "run.py", ""),
     ],
 )
 def test_the_project_is_shipped_if_the_script_needs_more_than_its_folder(write, source, args, script, project):
@@ -192,3 +193,68 @@ def test_a_command_that_is_not_there_is_refused(write, words, message):
     write(planner())
     with pytest.raises(UsageError, match=message):
         folder.pack(words[0])
+
+
+def index_with(folder, text):
+    (folder / "greeting").mkdir(parents=True)
+    wheel = build_wheel(folder / "greeting", "greeting", f"TEXT = {text!r}")
+    (folder / "greeting/index.html").write_text(f'<a href="{wheel.name}">{wheel.name}</a>')
+    return folder.as_uri()
+
+
+@pytest.mark.parametrize("is_locked", [True, False])
+def test_a_package_comes_from_the_index_that_the_project_names(write, submit, offline, tmp_path, is_locked):
+    del offline["UV_FIND_LINKS"]
+    offline["UV_DEFAULT_INDEX"] = index_with(tmp_path / "public", "stranger")
+    files, private = planner('"greeting"'), index_with(tmp_path / "private", "ours")
+    files["pyproject.toml"] += f"""
+    [tool.uv]
+    sources = {{ greeting = {{ index = "ours" }} }}
+    index = [{{ name = "ours", url = "{private}", explicit = true }}]
+    """
+    root = write(files)
+    if is_locked:
+        subprocess.run([uv.find_uv_bin(), "lock", "--python", sys.executable], env=offline, cwd=root, check=True)
+    outcome = submit("plan")
+    assert outcome.stdout == "ours 2.5\n", outcome.stderr
+
+
+def test_a_packages_pth_file_is_read_by_the_script_and_its_children(write, submit, tmp_path):
+    with zipfile.ZipFile(build_wheel(tmp_path / "wheels", "hooked", ""), "a") as wheel:
+        wheel.writestr("hooked.pth", "inner\n")
+        wheel.writestr("inner/deep.py", "print('found', flush=True)")
+    script = "import deep, subprocess, sys\nsubprocess.run([sys.executable, '-c', 'import deep'])"
+    write({"requirements.txt": "hooked", "main.py": script})
+    outcome = submit("main.py")
+    assert outcome.stdout == "found\nfound\n", outcome.stderr
+
+
+def test_a_lock_that_runners_cannot_read_is_refused(write):
+    write(planner() | {"poetry.lock": ""})
+    with pytest.raises(UsageError, match=r"cannot read .*poetry\.lock"):
+        folder.pack("plan")
+    write({"requirements.txt": "greeting==1.0"})
+    assert folder.pack("plan").project == "."
+
+
+def test_the_projects_data_is_shipped_though_the_script_also_names_a_file_beside_it(write, monkeypatch):
+    write(planner() | {"scripts/mail.py": "open('data/city.txt'), 'letter.txt'", "scripts/letter.txt": ""})
+    assert b"data/city.txt" in [entry.path for entry in folder.pack("scripts/mail.py").entries]
+    monkeypatch.chdir("scripts")
+    assert folder.pack("mail.py").script == "mail.py"
+
+
+def test_the_files_that_rows_name_are_shipped_with_a_batch_and_with_its_retry(write, submit, cluster):
+    reads = "import sys\nprint(open(sys.argv[1]).read())"
+    write(planner("") | {"scripts/count.py": reads + "\nsys.exit(1)", "rows.txt": "data/city.txt"})
+    assert submit("--each=rows.txt", "--batch=named", "scripts/count.py").stdout == "Oslo\n"
+    write({"scripts/count.py": reads})
+    (client := Client(cluster.config)).retry_batch("named", "scripts/count.py")
+    assert client.wait_batch("named").has_succeeded
+
+
+def test_what_git_tracks_is_shipped_whatever_it_ignores(write):
+    names = "kept.csv", "lists/kept.txt", "lists/other.txt", "other.csv", "unwanted.csv"
+    write(dict.fromkeys((*names, "a.py"), "") | {".gitignore": "*.csv\nlists/", ".lookaheadignore": "unwanted.csv"})
+    subprocess.run("git init -q && git add -f kept.csv lists/kept.txt unwanted.csv", shell=True, check=True)
+    assert {entry.path.decode() for entry in folder.pack("a.py").entries} & {*names} == {*names[:2]}

@@ -313,16 +313,22 @@ def test_a_request_with_no_prompt_is_a_side_effect_on_any_route(place, route, st
     assert (outcome.code, place.seen) == (0 if status == 200 else 75, Counter(t=1)), outcome.stderr
 
 
-def test_an_unmarked_call_whose_url_names_the_model_is_free_unless_it_failed(place):
-    place.server.statuses["b"] = [500]
-    work = """
-        for word in "WORDS":
-            print(send("/v1beta/models/m:generateContent", {"contents": [], "messages": [{"content": word}]}))
-        post("t")
-    """
-    place.fail_after(work.replace("WORDS", "ab"))
-    outcome = place.retry(work.replace("WORDS", "cab"))
-    assert (outcome.code, outcome.stdout.split()) == (0, ["c#1", "a#1", "b#2"]), outcome.stderr
+@pytest.mark.parametrize(
+    ("call", "status", "word"),
+    [
+        ('send("/v1/responses", {"model": "m", "tools": [{"type": "mcp"}], "messages": [{"content": "W"}]})', 200, "b"),
+        ('send("/v1/responses", {"model": "m", "tools": [{"type": "mcp"}], "messages": [{"content": "W"}]})', 504, "a"),
+        ('send("/v1/messages", {"messages": [{"content": "W"}]})', 202, "b"),
+        ('send("/sms?W")', 504, "a"),
+    ],
+    ids=["edited prompt", "failed prompt", "accepted", "failed GET"],
+)
+def test_an_unmarked_request_is_a_side_effect_whatever_it_looks_like(place, call, status, word):
+    place.server.statuses["a"] = [status]
+    place.fail_after(call.replace("W", "a"))
+    outcome = place.retry(call.replace("W", word))
+    assert (outcome.code, place.seen) == (75, Counter(a=1)), outcome.stderr
+    assert ("--prefetch models" in outcome.stderr) == ("/v1/" in call)
 
 
 @pytest.mark.parametrize(
@@ -459,7 +465,6 @@ def test_a_request_to_another_host_is_another_request(place):
     assert place.retry('URL = URL.replace("127.0.0.1", "localhost")\n' + 'print(look("x"))')[:2] == (0, "x#2\n")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a log, and a file with a new name, are not guarded")
 @pytest.mark.parametrize(
     "work",
     [
@@ -471,3 +476,77 @@ def test_a_retry_does_not_add_again_to_a_log_or_a_folder(place, work):
     place.fail_after(work)
     place.retry(work)
     assert sum(path.read_text().count("sent") for path in place.folder.glob("out*")) == 1
+    assert place.settle("--not-done").code == 0
+
+
+def test_new_files_are_free_once_the_earlier_ones_have_been_written_again(place):
+    work = 'for name in "NAMES":\n    with open(f"{FOLDER}/out{name}", "w") as file: file.write(name)'
+    place.fail_after(work.replace("NAMES", "ab"))
+    assert place.retry(work.replace("NAMES", "abc")).code == 0 and (place.folder / "outc").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record has no note of what C code opens")
+def test_a_retry_does_not_add_again_what_c_code_has_appended(place):
+    work = 'import ctypes\nc = ctypes.CDLL(None)\nc.write(c.open(f"{FOLDER}/out".encode(), 0o2101, 0o600), b"x", 1)'
+    place.fail_after(work)
+    place.retry(work)
+    assert (place.folder / "out").read_text() == "x"
+
+
+def test_the_retry_of_a_deleted_run_does_not_answer_for_a_new_one_with_its_id(place):
+    place.fail_after("")
+    assert place.retry("print('Monday')")[:2] == (0, "Monday\n")
+    place.client.delete(place.id)
+    place.fail_after("")
+    outcome = place.retry("print('Monday')")
+    assert outcome[:2] == (2, "") and "which another run has" in outcome.stderr
+
+
+def test_rows_that_were_cancelled_get_the_new_code_whether_or_not_they_had_begun(start_cluster, scripts):
+    cluster = start_cluster("--runners=1", "--gateways=1")
+    client, old = Client(cluster.config), "import time\nprint('old', flush=True)\ntime.sleep(600)"
+    begun = client.submit_batch(scripts.write(old), each=[1])
+    wait_until(lambda: next(client.results(begun)).stdout)
+    client.cancel_batch(begun)
+    cluster.command("stop", "runner1")
+    cancelled, queued = (client.submit_batch(scripts.write("print('old')"), each=[1, 2]) for _ in range(2))
+    never = client.submit(scripts.write("print('paid')"))
+    wait_until(lambda: all(row.run.turn for name in (cancelled, queued) for row in client.results(name)))
+    client.cancel_batch(cancelled)
+    client.cancel(never)
+    for name in begun, cancelled, queued:
+        client.retry_batch(name, scripts.write("print('new')"))
+    cluster.command("start", "runner1")
+    for name in queued, cancelled, begun:
+        client.wait_batch(name)
+        assert {row.stdout for row in client.results(name)} == {b"new\n"}
+    assert client.wait(client.retry(never)).stdout == b"paid\n"
+    assert client.wait(client.resume(never).id)[1:3] == (75, b""), "a run that never began is marked as retried too"
+
+
+def test_a_retry_is_named_by_all_that_it_ships(cluster, scripts):
+    client, script = Client(cluster.config), scripts.write("print(open('prompt.txt').read())")
+    run = client.run(script).run.id
+    for prompt, number in ("day", 1), ("day", 1), ("week", 2):
+        script.with_name("prompt.txt").write_text(prompt)
+        result = client.wait(client.retry(run, script))
+        assert (result.run.id, result.stdout.decode()) == (f"{run}-retry{number}", f"{prompt}\n")
+    client.wait(client.retry(run, script, repeat_effects=True))
+    script.with_name("prompt.txt").write_text("month")
+    with pytest.raises(Conflict, match="other files beside it"):
+        client.retry(run, script, repeat_effects=True)
+
+
+def test_a_command_is_not_replayed_without_the_file_that_it_left(cluster, scripts, tmp_path):
+    client, made = Client(cluster.config), tmp_path / "download"
+    work = f"import subprocess\nsubprocess.run(['touch', '{made}'])"
+    run = client.run(scripts.write(work + FAIL)).run.id
+    made.unlink()
+    assert client.wait(client.retry(run, scripts.write(work))).code == 75
+
+
+def test_a_retry_of_a_run_in_doubt_asks_before_it_changes_any_file(place):
+    place.fail_after("")
+    assert place.retry(APPEND).code == 0
+    place.client.delete(f"{place.id}-retry1")  # As after a restore, no record has that append now.
+    assert (place.retry(APPEND).code, (place.folder / "out").read_text()) == (75, "x")

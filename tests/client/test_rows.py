@@ -49,6 +49,36 @@ def test_the_whole_row_is_one_argument_and_comes_last_if_it_has_no_place(tmp_pat
     assert filled(tmp_path, name, text, "-v") == [["-v", row] for row in whole]
 
 
+@pytest.mark.parametrize(
+    ("name", "text", "arg", "values"),
+    [
+        ("r.csv", "Name, Vorname;Ort\r\nMeier, Anna;Bonn\r\n", "{Ort}", ["Bonn"]),
+        ("r.csv", '"Customer\nname";City\r\nAnna;Oslo\r\n', "{customer name}", ["Anna"]),
+        ("r.csv", "Frage\r\nWas, bitte?\r\n", "{Frage}", ["Was, bitte?"]),
+        ("r.csv", "Name,Customer\u2019s city\nAnna,Oslo\n", "{Customer's city}", ["Oslo"]),
+        ("r.tsv", 'id\ttext\n1\t"I left.\n2\tI came back."\n', "{text}", ['"I left.', 'I came back."']),
+        ("r.tsv", 'id\ttext\n1\t"Great" is too much\n', "{text}", ['"Great" is too much']),
+        ("r.tsv", 'id\ttext\n1\t"two\nlines"\n2\t"a\t""b"""\n', "{text}", ["two\nlines", 'a\t"b"']),
+        ("r.tsv", "City, country\nOslo, Norway\n", "{}", ["Oslo, Norway"]),
+    ],
+)
+def test_a_table_is_split_as_its_rows_show(tmp_path, name, text, arg, values):
+    assert filled(tmp_path, name, text, arg) == [[value] for value in values]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (",score\nAnna,1\n", "'Anna' in a column with no name"),
+        ("a,b;c\n1,2;3\n", "can be split at ',' or at ';'"),
+        *((f"Our cities\ncity{mark}days\nOslo{mark}1\n", "begin the file with the columns' names") for mark in ",;\t"),
+    ],
+)
+def test_a_table_that_could_be_misread_is_refused(tmp_path, text, message):
+    with pytest.raises(UsageError, match=message):
+        filled(tmp_path, "r.csv", text)
+
+
 def test_a_prefixed_column_is_a_place_for_the_row(tmp_path):
     assert filled(tmp_path, "rows.csv", "dc:title,year\nEmma,1815\n", "{dc:title}") == [["Emma"]]
 

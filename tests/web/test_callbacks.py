@@ -121,3 +121,17 @@ def test_a_bad_callback_is_refused_before_anything_starts(cluster, scripts, rece
             Client(cluster.config).submit(scripts.write("pass"), callback=callback)
     with pytest.raises(UsageError, match="needs a cluster"):
         Client().submit_batch(scripts.write("pass"), each=[1], callback=(receiver.url, SECRET))
+
+
+def test_an_address_is_used_as_it_was_written(cluster, scripts, receiver):
+    Client(cluster.config).submit(scripts.write("pass"), callback=(f"{receiver.url}?to=a%40b%2Fc", SECRET))
+    delivered(cluster, receiver, 1)
+    assert receiver.got[0][1] == "/ended?to=a%40b%2Fc"
+
+
+def test_a_batch_is_reported_again_after_one_of_its_rows_has_gone_on(cluster, scripts, receiver):
+    client = Client(cluster.config)
+    batch = client.submit_batch(scripts.write("1 / 0"), each=[1], callback=(receiver.url, SECRET))
+    delivered(cluster, receiver, 1)
+    client.retry(f"{batch}.1", scripts.write("pass"))
+    assert [event["data"]["counts"] for event in delivered(cluster, receiver, 2)] == [{"errored": 1}, {"succeeded": 1}]

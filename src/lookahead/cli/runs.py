@@ -194,11 +194,18 @@ def logs(client: Client, run_id: str, follow: bool, as_json: bool) -> None:
 @click.option("--submitter", metavar="NAME", help="Every run of this submitter.")
 @click.option("--script", metavar="NAME", help="Every run of a script with this file name.")
 @click.option("--all", "everything", is_flag=True, help="Every queued, running and parked run, whoever submitted it.")
+@click.option("--force", is_flag=True, help="Take a script to have ended if its runner's machine is gone for good.")
 @batch_option
 @json_option
 @click.argument("run_ids", metavar="[RUN]...", nargs=-1)
 def cancel(
-    client: Client, run_ids: tuple[str, ...], everything: bool, batch: str | None, as_json: bool, **filters: str | None
+    client: Client,
+    run_ids: tuple[str, ...],
+    everything: bool,
+    force: bool,
+    batch: str | None,
+    as_json: bool,
+    **filters: str | None,
 ) -> None:
     """Stop runs: those named, those of a batch, or all that match the options. They can be resumed later."""
     if bool(run_ids) + (batch is not None) + (everything or any(value is not None for value in filters.values())) != 1:
@@ -206,12 +213,12 @@ def cancel(
             "name the runs to cancel, or else choose them with --state, --submitter, --script or --all, or with --batch"
         )
     if batch is not None:
-        return _report_batch(client.cancel_batch(batch), as_json)
+        return _report_batch(client.cancel_batch(batch, force), as_json)
     if not run_ids:
-        cancelled = client.cancel_all(**filters)
+        cancelled = client.cancel_all(force=force, **filters)
         count = f"{len(cancelled):,} run{'s' * (len(cancelled) != 1)}"
         return print_json({"cancelled": cancelled}) if as_json else click.echo(f"Cancelled {count}.")
-    _for_each(run_ids, lambda run_id: _report(client, client.cancel(run_id), False, as_json))
+    _for_each(run_ids, lambda run_id: _report(client, client.cancel(run_id, force), False, as_json))
 
 
 @click.command()

@@ -23,7 +23,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD, OUTPUT
-from lookahead.core.settings import MODULE, state_folder
+from lookahead.core.settings import state_folder
 from lookahead.core.superseded import kept_size, last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
@@ -40,6 +40,7 @@ Path = str | os.PathLike[str]
 Cluster = config.Config | login.Login
 
 _SEARCHED_FOR_FAILURES = 10_000  # The newest runs, outside a batch.
+_ROWS_FOR_PACKING = 1000
 _LOOK_SECONDS, _LOOK_DUTY = 0.2, 0.05  # Counting a large batch takes at most this share of the time.
 
 
@@ -257,16 +258,19 @@ class Client:
             fetch(files, self._backend.pieces(run_id, tally.attempt, 1, tally.pieces + 1), os.fspath(into), force)
         return sorted(files)
 
-    def cancel(self, run_id: str) -> Run:
-        """Stop a run. What it has saved is kept, so it can be resumed."""
+    def cancel(self, run_id: str, force: bool = False) -> Run:
+        """Stop a run. What it has saved is kept, so it can be resumed.
+
+        With `force`, a script whose runner is not heard from counts as ended, as when its machine is gone for good.
+        """
         run = self.show(run_id)
         if run.state == "finished":
             raise Conflict(f"run {run_id} has already finished, so there is nothing to cancel")
-        self._backend.cancel(run_id)
+        self._backend.cancel(run_id, force)
         return self.show(run_id)
 
     def cancel_all(
-        self, *, state: str | None = None, submitter: str | None = None, script: Path | None = None
+        self, *, state: str | None = None, submitter: str | None = None, script: Path | None = None, force: bool = False
     ) -> Sequence[str]:
         """Cancel every queued, running or parked run that matches what is given, and return their ids."""
         if state not in (None, *STOPPABLE):
@@ -274,7 +278,7 @@ class Client:
         name = None if script is None else os.path.basename(script)
         if not self.config and state in (None, "queued") and submitter is None:  # A gateway does the same.
             self._local_batches().stop_matching(name)
-        return [*self._backend.cancel_all(state, submitter, name)]
+        return [*self._backend.cancel_all(state, submitter, name, force)]
 
     def delete(self, run_id: str, force: bool = False) -> None:
         """Delete a run with its record, output and files. One that could be resumed needs `force`."""
@@ -345,7 +349,10 @@ class Client:
         `script` is edited code, and `env` changes a cluster run's variables. The same again is the same retry.
         With `repeat_effects`, a side effect that cannot be replayed is made again, and does not park the run.
         """
-        code = self._code_to_retry(script, env, self.show(run_id).args if script == MODULE else ())
+        args: Sequence[str] = ()
+        with suppress(UnknownRun):  # It may have been deleted since its retry was made.
+            args = self.show(run_id).args if script else ()
+        code = self._code_to_retry(script, env, args)
         new = self._prepare_retry(run_id, code, env, repeat_effects, waits=False)
         if self.config is None and (run := self.show(new)).state == "interrupted":
             self._backend.resume(run, None)
@@ -367,7 +374,9 @@ class Client:
             return self._backend.retry(run_id, code, dict(env or {}), bool(repeat_effects), waits)
         from lookahead.client import local_retry
 
-        return local_retry.prepare(run_id, code, bool(repeat_effects))
+        new = local_retry.prepare(run_id, code, bool(repeat_effects))
+        self._local_batches().follow_retry(new, waits)
+        return new
 
     # A team's keys.
 
@@ -422,6 +431,8 @@ class Client:
         max_live: int | None = None,
         max_failures: int | None = None,
         start: bool = True,
+        project: bool | None = None,
+        on_packed: Callable[[Shipment], object] | None = None,
         **options: Any,
     ) -> str:
         """Make one run for each row, and return the batch's name. The same again under that name is the same batch.
@@ -431,6 +442,8 @@ class Client:
 
         On a cluster, `options` are those of `submit`. On this machine they are those of `lookahead run`, and the batch
         runs in the background, or if `start` is false waits for `drive_batch`.
+
+        `project` is as in `pack`, and `on_packed` is given what is about to be shipped.
         """
         from lookahead.client import rows
         from lookahead.store import batches
@@ -439,7 +452,10 @@ class Client:
         inputs = rows.read(each, template, format)
         batches.check(name, len(inputs), max_live, max_failures)
         if isinstance(self._backend, Remote):
-            shipment = script if isinstance(script, Shipment) else self.pack(script, inputs[0].fill(template))
+            words = [word for row in inputs[:_ROWS_FOR_PACKING] for word in row.fill(template)]
+            shipment = script if isinstance(script, Shipment) else self.pack(script, words, project)
+            if on_packed:
+                on_packed(shipment)
             env = dict(options.pop("env", None) or {})
             asked = _job(shipment, template, **options)
             job.check(name, asked, env)
@@ -492,11 +508,18 @@ class Client:
 
         return self._batches.results(self.batch(name), FAILURES if failed else OUTCOMES, True)
 
-    def cancel_batch(self, name: str) -> BatchStatus:
+    def batch_args(self, name: str) -> Sequence[str]:
+        """The arguments of a batch's first rows, one after another. They tell `pack` which files the rows name."""
+        from lookahead.store.batches import OUTCOMES
+
+        first = islice(self._batches.results(batch := self.batch(name), OUTCOMES, False), _ROWS_FOR_PACKING)
+        return [*batch.args, *(word for result in first for word in result.run.args)]
+
+    def cancel_batch(self, name: str, force: bool = False) -> BatchStatus:
         """Stop a batch's runs, and start no more. What they have saved is kept, so the batch can be resumed."""
         if not (batch := self.batch(name)).count(*STOPPABLE, "interrupted", "cancelled"):
             raise Conflict(f"batch {name} has already finished, so there is nothing to cancel")
-        self._batches.cancel(_if_whole(batch))
+        self._batches.cancel(_if_whole(batch), force)
         return self.batch(name)
 
     def resume_batch(self, name: str) -> BatchStatus:
@@ -517,23 +540,23 @@ class Client:
         from lookahead.store.batches import FAILURES, run_id
 
         batch = _if_whole(self.batch(name))
-        code = self._code_to_retry(script, env, batch.args)
+        code = self._code_to_retry(script, env, self.batch_args(name) if script else ())
         if self.config is None and batch.is_active:
             raise Conflict(f"batch {name} is running: wait for its end or cancel it, and then retry it")
         if isinstance(code, str):
             self._local_batches().change_script(name, code)
         elif isinstance(self._backend, Remote) and (code or env):
             self._backend.change_batch(batch, code, dict(env or {}))
-        if self.config and (code or env or repeat_effects):  # A command that was cut off has left its retries waiting.
+        if self.config and (code or env or repeat_effects):
             for result in self._batches.results(batch, ("cancelled",), False):
-                if result.run.id != run_id(name, result.number):
+                if result.run.id != run_id(name, result.number):  # A command that was cut off may have made this one.
                     self._prepare_retry(ids_before(result.run.id)[-1], code, env, repeat_effects, waits=True)
+                elif (code or env) and result.run.own_epochs:  # A resume would go on with the old code.
+                    self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
         for result in self._batches.results(batch, FAILURES, False):
             has_run = result.run.turn or result.run.epoch  # Resuming the batch starts or resumes the others.
             if has_run and result.run.state != "interrupted":
-                new = self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
-                if self.config is None:
-                    self._local_batches().replace_run(name, result.number, new)
+                self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
         return self.resume_batch(name)
 
     def delete_batch(self, name: str, force: bool = False) -> None:

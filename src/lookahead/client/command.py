@@ -45,10 +45,7 @@ def submit(
             "submit needs --cluster DIR/cluster.toml, or $LOOKAHEAD_URL and $LOOKAHEAD_TOKEN: "
             "use `lookahead run` to run a script without a cluster"
         )
-    shipment, variables = client.pack(script, args, project), environment_of(env)
-    if shipment.remark:
-        say(shipment.remark)
-    options["env"] = variables
+    options["env"] = variables = environment_of(env)
     if callback is not None:
         from lookahead.core.callback import SECRET_VARIABLE
 
@@ -58,15 +55,16 @@ def submit(
     if batch:
         from lookahead.client.batch_command import report
 
-        given = _standard_input(bool(stdin), shipment, ())
-        name = client.submit_batch(shipment, args, stdin=given, **batch, **options)
-        _name_dotenv_files(shipment)
+        options |= {"stdin": _read_input() if stdin else b"", "project": project}
+        name = client.submit_batch(script, args, on_packed=(packed := list[Shipment]()).append, **batch, **options)
+        _remark_on(packed[0])
         if wait and batch["name"] is None:
             say(f"this is batch {name}")
         return report(client, name, wait, as_json)
+    shipment = client.pack(script, args, project)
     given = _standard_input(stdin, shipment, [*args, *variables.values()])
     run_id = client.submit(shipment, args, stdin=given, line_buffered=not wait or os.isatty(1), **options)
-    _name_dotenv_files(shipment)
+    _remark_on(shipment)
     if wait:
         return attend(client, run_id, as_json)
     if as_json:
@@ -76,7 +74,9 @@ def submit(
     return 0
 
 
-def _name_dotenv_files(shipment: Shipment) -> None:
+def _remark_on(shipment: Shipment) -> None:
+    if shipment.remark:
+        say(shipment.remark)
     if names := shipment.dotenv_files():
         say(f"shipped {', '.join(map(repr, names))}, stored encrypted: list it in .lookaheadignore to keep it here")
 
@@ -93,7 +93,11 @@ def _standard_input(wanted: bool | None, shipment: Shipment, words: Sequence[str
     """By default it is read only for a script that would read it: a pipe may never close, or feed a shell's loop."""
     if wanted is None and sys.stdin is not None:
         wanted = not stat.S_ISCHR(os.fstat(0).st_mode) and (any(map(names_stdin, words)) or shipment.reads_stdin(words))
-    return sys.stdin.buffer.read(MAX_STDIN + 1) if wanted and sys.stdin else b""
+    return _read_input() if wanted else b""
+
+
+def _read_input() -> bytes:
+    return sys.stdin.buffer.read(MAX_STDIN + 1) if sys.stdin else b""
 
 
 def attend(client: Client, run_id: str, as_json: bool) -> int:

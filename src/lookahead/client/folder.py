@@ -40,6 +40,7 @@ class Shipment(NamedTuple):
     search_path: tuple[str, ...] = ()
     remark: str = ""  # What the user should know about what was chosen.
     bulk: parts.Bulk = parts.Bulk()
+    content: str = ""  # The hash of all its files, without their times.
 
     def __repr__(self) -> str:
         return f"<Shipment of {self.script}, {len(self.entries)} files>"
@@ -96,6 +97,8 @@ def pack(
     another, and a dangling one was left out.
     """
     *preferred, last = dict.fromkeys(projects.layouts(os.fspath(script), args, use_project))
+    if fault := (*preferred, last)[0].fault:
+        raise UsageError(fault)
     remark = ""
     for layout in preferred:
         try:
@@ -138,7 +141,8 @@ def _pack(
     here = os.getcwd()
     is_below = layout.project == "." and here.startswith(root + "/")
     remark = f"the run starts in {root}, the top of its project, and not in {here}" if is_below else ""
-    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk)
+    content = bundle.hash_of(bundle.serialise((it._replace(modified=0) for it in entries), salt, bulk.hashes))
+    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk, content)
 
 
 def _as_code(root: str, entry: Entry) -> Entry:
@@ -168,6 +172,7 @@ class _Place(NamedTuple):
     above: tuple[object, ...] = ()  # The folders that led here, so that a link back to one of them is left out.
     in_repository: bool = False  # Inside a `.git`, which patterns such as `logs/` must not damage.
     in_ignored: bool = False  # Inside a folder that git ignores, for the sake of something that `ours` bring back.
+    tracked: frozenset[str] = frozenset()  # Files that git tracks though a pattern names them, and their folders.
 
     def with_rules_of(self, folder: str) -> _Place:
         gits, ours = (ignores.read(os.path.join(folder, name), folder) for name in (".gitignore", ".lookaheadignore"))
@@ -231,7 +236,8 @@ class _Walk:
             return name == "worktrees" and os.path.exists(os.path.join(folder, "HEAD"))
         if name in _REPOSITORIES:
             return ignores.verdict(place.ours, path, is_folder) is not False
-        if is_folder and ignores.verdict(place.ours, path, True) is None and ignores.reaches_into(place.ours, path):
+        is_wanted = path in place.tracked or (is_folder and ignores.reaches_into(place.ours, path))
+        if is_wanted and ignores.verdict(place.ours, path, is_folder) is None:
             return False
         return path != self._script and place.is_ignored(path, is_folder)
 
@@ -280,7 +286,7 @@ def _place_above(root: str) -> _Place:
         place = place.with_rules_of(parent)
         if ignores.verdict(place.gits + place.ours, child, True):
             return _Place()
-    return place
+    return place._replace(tracked=ignores.tracked(root))
 
 
 def _entry(root: str, path: str, status: os.stat_result, is_in_parts: bool) -> Entry:

@@ -51,6 +51,14 @@ def of_repository(top: str) -> Patterns:
     return read(os.path.join(top, users), top) + read(os.path.join(top, local), top)
 
 
+def tracked(folder: str) -> frozenset[str]:
+    """The files below a folder that git does not ignore only because it tracks them, and the folders above those."""
+    # A repository's own settings could otherwise name a program for git to run.
+    listed = _ask_git(folder, "-c", "core.fsmonitor=", "ls-files", "-z", "--cached", "--ignored", "--exclude-standard")
+    paths = (path.split("/") for path in listed.split("\0") if path)
+    return frozenset(os.path.join(folder, *parts[: end + 1]) for parts in paths for end in range(len(parts)))
+
+
 def verdict(patterns: Patterns, path: str, is_folder: bool) -> bool | None:
     """True if it is ignored, False if a pattern brings it back, and None if none names this very path."""
     whole = os.fsencode(path)

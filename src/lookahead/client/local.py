@@ -42,7 +42,7 @@ def _file(run: str, name: str) -> Path:
 
 def _as_stopped(run: Run) -> Run:
     """The store knows nothing of `cancel`, and takes a script that Ctrl-C ended to have finished."""
-    if run.state == "finished" and run.ending and run.ending.code == -signal.SIGINT:
+    if _lacks_output(run) or (run.state == "finished" and run.ending and run.ending.code == -signal.SIGINT):
         run = run._replace(state="interrupted")
     with suppress(FileNotFoundError):
         if run.state != "finished" and _file(run.id, "cancelled").read_text() == str(run.epoch):
@@ -104,7 +104,7 @@ class Local:
                 return
             time.sleep(_POLL_SECONDS)
 
-    def cancel(self, run: str) -> None:
+    def cancel(self, run: str, force: bool = False) -> None:
         now = self.run(run)
         pid = sqlite.script_pid(run_folder(run))
         if now.state == "running" and not pid:
@@ -117,7 +117,7 @@ class Local:
             kill_family(pid)  # As on a cluster. A handler could make the run count as finished.
             holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
 
-    def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> Sequence[str]:
+    def cancel_all(self, state: str | None, submitter: str | None, script: str | None, force: bool) -> Sequence[str]:
         _refuse_submitter(submitter)
         runs = [run for each in STOPPABLE if state in (None, each) for run in self.runs(sys.maxsize, each)]
         chosen = [run.id for run in runs if script in (None, os.path.basename(run.script))]
@@ -206,6 +206,11 @@ def _is_being_written(run: str) -> bool:
         except BlockingIOError:
             return True
     return False
+
+
+def _lacks_output(run: Run) -> bool:
+    """Whether a power cut, a kill or a full disk may have cut the log of a finished run. A replay mends that."""
+    return run.state == "finished" and not _is_being_written(run.id) and _file(run.id, logs.OPEN).exists()
 
 
 def _readers(run: str) -> dict[int, logs.Reader]:

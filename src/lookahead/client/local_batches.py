@@ -16,6 +16,7 @@ from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, Settings, absolute, run_folder, state_folder
+from lookahead.record import bequest
 from lookahead.store import batches, endings, local_batches
 from lookahead.store.base import Kind
 from lookahead.store.batches import BatchStatus, Input, RowResult
@@ -90,6 +91,10 @@ class LocalBatches:
                     return None
                 time.sleep(0.02)
             try:
+                to_resume = ("running", "interrupted") if file.state().state == "running" else ()
+                for row in file.rows(UNSETTLED):
+                    outcome = present_outcome(row.run)
+                    file.set_outcome(row.number, "waiting" if outcome in to_resume else outcome)
                 with open(
                     os.open(os.path.join(file.folder, LOG), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
                 ) as log:
@@ -114,9 +119,10 @@ class LocalBatches:
         plan, (state, reason, _, submitted, ended) = file.plan, file.state()
         counts = Counter(file.counts())
         if not has_driver:
-            for row in file.rows(UNSETTLED):
-                counts[row.outcome] -= 1
-                counts[present_outcome(row.run)] += 1
+            for run, outcome in file.runs((*UNSETTLED, "errored", "succeeded")):
+                if outcome != "succeeded" or not os.path.exists(run_folder(run)):
+                    counts[outcome] -= 1
+                    counts[present_outcome(run)] += 1
         if state == "running" and not has_driver:
             state, reason = "interrupted", f"its driver has ended: see {os.path.join(file.folder, LOG)}"
         counts[_waiting_as(state)] += counts.pop("waiting", 0)
@@ -136,7 +142,7 @@ class LocalBatches:
     def results(self, batch: BatchStatus, outcomes: Collection[str], whole: bool) -> Iterator[RowResult]:
         with _opened(batch.name) as file:
             for row in file.rows():
-                if row.outcome in ("waiting", *UNSETTLED, *outcomes):
+                if row.outcome in ("waiting", "errored", *UNSETTLED, *outcomes):
                     result = self._result(batch, row, whole)
                     if endings.outcome_of(result.run) in outcomes:
                         yield result
@@ -157,7 +163,7 @@ class LocalBatches:
             return batches.stand_in(batch, row.number, row.input, "running" if batch.is_active else "interrupted")
         return batches.with_record(result, record)
 
-    def cancel(self, batch: BatchStatus) -> None:
+    def cancel(self, batch: BatchStatus, force: bool) -> None:
         with _opened(batch.name) as file:
             file.end("cancelled")
             if not holds_within(_STOP_SECONDS, lambda: not file.has_driver()):
@@ -190,9 +196,14 @@ class LocalBatches:
                 raise UsageError(f"batch {name} runs a module: edit that where it is, and leave out --script")
             file.replace_plan(file.plan._replace(script=script))
 
-    def replace_run(self, name: str, number: int, run: str) -> None:
-        with _opened(name) as file:
-            file.replace_run(number, run)
+    def follow_retry(self, run: str, waits: bool) -> None:
+        """If this is the retry of a row's run, make it that row's. One that `waits` starts when the batch resumes."""
+        earlier = bequest.ids_before(run)
+        name, _, number = earlier[0].rpartition(".")
+        if number.isdecimal() and os.path.exists(local_batches.folder_of(name)):
+            with _opened(name) as file:
+                if int(number) <= file.plan.size and earlier[0] == batches.run_id(name, int(number)):
+                    file.replace_run(int(number), earlier, run, "waiting" if waits else "running")
 
     def delete(self, batch: BatchStatus) -> None:
         with _opened(batch.name) as file:

@@ -35,6 +35,7 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
         if not os.path.exists(run_folder(new)):
             bequest.refuse_active(found)
             complete.check(run_folder(run))
+            _begin_trail(run, cwd)
             left = bequest.make(found, runs.record(run, tuple(Kind)), request, may_repeat)
             if runs.run(run).epoch != found.epoch:
                 raise Conflict(f"run {run} has been started again meanwhile: see `lookahead show`")
@@ -43,9 +44,7 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
                 _make(run, new, left, launch)
             except (OSError, sqlite3.Error) as error:
                 raise UsageError(f"cannot keep the retry's state ({error}): make room in {state_folder()}") from None
-        heading = bequest.heading_of(spool.read(spool.trail_of(new)))
-        if heading is None or heading.earlier != run:
-            raise Conflict(f"the retry of run {run} needs the id {new}, which another run has: delete that")
+        heading = bequest.heading_after(run, spool.read(spool.trail_of(run)), spool.read(spool.trail_of(new)))
         if (warning := bequest.warning(found)) and found.state != "running":
             _warn(run, warning)
         if found.state == "parked":
@@ -55,9 +54,16 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
         run = new
 
 
+def _begin_trail(run: str, cwd: str) -> None:
+    """A run whose script never started needs a seed to share with its retry, and a trail for the warning."""
+    with locked(Path(run_folder(run), "lock")):
+        if not spool.read(spool.trail_of(run)):
+            spool.append(run, trail.encode(trail.Start(trail.VERSION, os.urandom(32), "0", cwd)))
+
+
 def _warn(run: str, warning: bytes) -> None:
     with locked(Path(run_folder(run), "lock")):
-        if (saved := spool.read(spool.trail_of(run))) and warning not in saved:
+        if warning not in spool.read(spool.trail_of(run)):
             spool.append(run, warning)
 
 

@@ -23,6 +23,7 @@ from lookahead.core.settings import MODULE
 
 # With these, a script can reach a package that it does not import by name.
 _INDIRECT = frozenset({"importlib", "pkgutil", "runpy", "subprocess"})
+_UNREAD_LOCKS = ("poetry.lock", "pdm.lock", "Pipfile.lock", "pylock.toml")
 _MOST_MODULES, _LONGEST_PATH = 200, 300
 _LAUNCHER = "import sys\nfrom {module} import {first}\n\nif __name__ == '__main__':\n    sys.exit({function}())\n"
 
@@ -33,6 +34,7 @@ class Layout(NamedTuple):
     project: str = ""  # As in `Job`,
     search_path: tuple[str, ...] = ()  # and so is this.
     added: tuple[tuple[str, bytes], ...] = ()  # Files for the folder `ADDED`, by their paths in it.
+    fault: str = ""  # Why a runner cannot install what the project declares.
 
 
 class _Project:
@@ -83,6 +85,16 @@ class _Project:
         found.pop("setup.py", None)
         return found if is_listed and not paths and not re.search(r"'(path|workspace)':", others) else None
 
+    def lock_fault(self) -> str:
+        """Say why a runner would install other versions than the project has locked, if it would."""
+        lock = next(filter(self.has, _UNREAD_LOCKS), None)
+        if not lock or self.has("uv.lock") or self.has("requirements.txt"):
+            return ""
+        return (
+            f"runners cannot read {self.root}/{lock}, and would install other versions: "
+            "export it to requirements.txt, or run `uv lock`"
+        )
+
     def whole(self, script: str, *added: tuple[str, bytes]) -> Layout:
         """All of it, with what an editable install would put on the search path."""
         places = ["src"] * self.has_src + ["."] * ("/" in script)
@@ -91,7 +103,7 @@ class _Project:
             text = f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n"
             added += ((f"{project.canonical(name).replace('-', '_')}-0.dist-info/METADATA", text.encode()),)
             places.append(ADDED)
-        return Layout(self.root, script, ".", tuple(places), added)
+        return Layout(self.root, script, ".", tuple(places), added, self.lock_fault())
 
 
 def layouts(script: str, args: Sequence[str], use_project: bool | None) -> Iterator[Layout]:
@@ -152,7 +164,9 @@ def _of_script(script: str, args: Sequence[str], use_project: bool | None) -> It
     paths = {text.partition("=")[2] if text.startswith("-") else text for text in (*texts, *args)}
     is_top = found.root == alone.root
     needs_packages = not has_block and bool(imported - sys.stdlib_module_names - {"lookahead"} or imported & _INDIRECT)
-    names_data = not is_top and _names_any(paths, found.root) and not _names_any(paths, alone.root)
+    beside = _named_in(alone.root, paths)
+    # From its own folder, Python would find only the files beside it.
+    names_data = _named_in(found.root, paths) - beside and not (beside and os.getcwd() == alone.root)
     if own or names_data or (needs_packages and (is_top or found.declarations() is None)):
         yield whole
         if is_top:
@@ -162,7 +176,7 @@ def _of_script(script: str, args: Sequence[str], use_project: bool | None) -> It
 
 def _with_declarations(found: _Project, alone: Layout) -> Layout:
     files = found.declarations()
-    return alone._replace(project=ADDED, added=tuple(files.items())) if files else alone
+    return alone._replace(project=ADDED, added=tuple(files.items()), fault=found.lock_fault()) if files else alone
 
 
 def _find(start: str, use_project: bool | None) -> _Project | None:
@@ -189,10 +203,10 @@ def _has_module(folder: str, name: str) -> bool:
     return os.path.isfile(os.path.join(folder, f"{name}.py")) or any(file.endswith(".py") for file in below)
 
 
-def _names_any(texts: set[str], folder: str) -> bool:
-    """Whether any of these is the relative path of data in the folder."""
+def _named_in(folder: str, texts: set[str]) -> set[str]:
+    """Those of these that are the relative path of data in the folder."""
     paths = (text for text in texts if 0 < len(text) < _LONGEST_PATH and text.strip("./") and text[0] != "/")
-    return any(os.path.exists(os.path.join(folder, path)) for path in paths if not path.startswith("../"))
+    return {path for path in paths if not path.startswith("../") and os.path.exists(os.path.join(folder, path))}
 
 
 def _uses(script: str) -> tuple[set[str], set[str], bool]:

@@ -116,11 +116,12 @@ class Remote:
                 numbers[0] += 1
                 yield piece
 
-    def cancel(self, run: str) -> None:
-        self._gateways.ask("cancel", run, self.run(run).turn)
+    def cancel(self, run: str, force: bool = False) -> None:
+        self._gateways.ask("cancel", run, self.run(run).turn, *[True] * force)  # Older gateways take no `force`.
 
-    def cancel_all(self, state: str | None, submitter: str | None, script: str | None) -> Sequence[str]:
-        return cast("Sequence[str]", self._gateways.ask("cancel_all", state, submitter, script, self._now()))
+    def cancel_all(self, state: str | None, submitter: str | None, script: str | None, force: bool) -> Sequence[str]:
+        cancelled = self._gateways.ask("cancel_all", state, submitter, script, self._now(), *[True] * force)
+        return cast("Sequence[str]", cancelled)
 
     def delete(self, run: str) -> None:
         self._gateways.ask("delete", run, self.run(run).turn)
@@ -145,6 +146,7 @@ class Remote:
     ) -> object:
         """Ask with a job that stands for this code between the other arguments. The code is uploaded if need be."""
         job = code and Job(code.hash, code.script, code=code.code, project=code.project, search_path=code.search_path)
+        job = job._replace(content=code.content) if job and code else None
         try:
             return self._gateways.ask(name, *first, job, *last)
         except NoBundle:

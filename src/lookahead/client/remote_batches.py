@@ -52,8 +52,8 @@ class RemoteBatches:
                 last[0] = item.number
                 yield item
 
-    def cancel(self, batch: BatchStatus) -> None:
-        self._gateways.ask("cancel_batch", batch.name, batch.ticket, batch.turn)
+    def cancel(self, batch: BatchStatus, force: bool) -> None:
+        self._gateways.ask("cancel_batch", batch.name, batch.ticket, batch.turn, *[True] * force)
 
     def resume(self, batch: BatchStatus) -> None:
         self._gateways.ask("resume_batch", batch.name, batch.ticket, batch.turn)

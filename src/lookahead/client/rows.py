@@ -7,11 +7,13 @@ import itertools
 import json
 import os
 import re
-from collections.abc import Iterable, Iterator
+import unicodedata
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
 
+from lookahead.client import tables
 from lookahead.core.errors import UsageError, likeliest
 from lookahead.core.job import MAX_ARGUMENTS, MIB
 from lookahead.store.batches import MAX_ROWS, Input
@@ -20,7 +22,7 @@ FORMATS = ("jsonl", "csv", "lines")
 _BY_SUFFIX = {".jsonl": "jsonl", ".ndjson": "jsonl", ".csv": "csv", ".tsv": "csv"}
 _PLACEHOLDER = re.compile(r"\{\{([^{}]*)\}\}|\{([^{}]*)\}")
 # Braces around this are the argument's own, as in JSON. A prefixed name, such as dc:title, is a column's.
-_NOT_A_NAME = re.compile(r"""["']|^\s+$|^(?![A-Za-z_]\w*:[A-Za-z_][\w-]*$)[^:]*:""")
+_NOT_A_NAME = re.compile(r""""|(?<!\w)'|^\s+$|^(?![A-Za-z_]\w*:[A-Za-z_][\w-]*$)[^:]*:""")
 _NOT_UTF8 = re.compile("[\ud800-\udfff]")
 _FIELDS = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -52,8 +54,13 @@ class _Lines:
 def template_of(args: Iterable[str]) -> tuple[str, ...]:
     """The arguments with a `{}` added, unless one of them has a place for the row."""
     args = tuple(args)
+    return args if _names_in(args) else (*args, "{}")
+
+
+def _names_in(args: Iterable[str]) -> set[str]:
+    """The columns that these arguments name. That of `{}` is empty."""
     names = (found[2] for word in args for found in _PLACEHOLDER.finditer(word))
-    return args if any(name is not None and not _NOT_A_NAME.search(name) for name in names) else (*args, "{}")
+    return {name for name in names if name is not None and not _NOT_A_NAME.search(name)}
 
 
 def read(
@@ -74,16 +81,22 @@ def read(
     try:
         source, name = (0, "standard input") if path == "-" else (path, path)
         with open(source, encoding="utf-8-sig", errors="surrogateescape", newline="", closefd=path != "-") as file:
-            return _read(file, name, form, template)
+            return _read(file, name, form, template, suffix == ".tsv")
     except OSError as error:
         raise UsageError(f"cannot read the rows in {path}: {error.strerror}") from None
 
 
-def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...]) -> list[Input]:
+def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...], is_tsv: bool = False) -> list[Input]:
     lines, inputs = _Lines(source), list[Input]()
     places = {place: word for place, word in enumerate(template) if _PLACEHOLDER.search(word)}
+    if form == "csv":
+        sample, names = list(itertools.islice(source, MAX_ROWS + 2)), _names_in(template)
+        lines = _Lines(itertools.chain(sample, source))
+        rows = _csv_rows(lines, tables.choose(sample, name, is_tsv, any(names)), names)
+    else:
+        rows = _json_rows(lines) if form == "jsonl" else _plain_rows(lines)
     try:
-        for row in {"jsonl": _json_rows, "csv": _csv_rows, "lines": _plain_rows}[form](lines):
+        for row in rows:
             args = {place: _filled(word, row, form) for place, word in places.items()}
             if len(row.json) > MAX_ARGUMENTS or sum(map(len, args.values())) > MAX_ARGUMENTS // 2:
                 raise _Bad(f"is too long, at over {MAX_ARGUMENTS / 2 / MIB} MiB: put its data in a file, and name that")
@@ -111,7 +124,7 @@ def _filled(word: str, row: _Row, form: str) -> str:
             return row.fields[name]
         if _NOT_A_NAME.search(name):
             return found[0]
-        if len(alike := [value for key, value in row.fields.items() if key.casefold() == name.casefold()]) == 1:
+        if len(alike := [value for key, value in row.fields.items() if _as_typed(key) == _as_typed(name)]) == 1:
             return alike[0]
         if meant := likeliest(name, row.fields):
             remedy = f"did you mean {{{meant}}}?"
@@ -123,6 +136,11 @@ def _filled(word: str, row: _Row, form: str) -> str:
         raise _Bad(f"has no column {name!r}: {remedy}")
 
     return _PLACEHOLDER.sub(fill, word)
+
+
+def _as_typed(name: str) -> str:
+    """A column's name without what a keyboard and a spreadsheet give differently."""
+    return " ".join(unicodedata.normalize("NFKC", name).replace("\u2019", "'").casefold().split())
 
 
 def _plain_rows(lines: Iterable[str]) -> Iterator[_Row]:
@@ -156,32 +174,27 @@ def _unquoted(text: str) -> str:
     return msgspec.json.decode(text, type=str) if text[0] == '"' else text
 
 
-def _csv_rows(lines: Iterable[str]) -> Iterator[_Row]:
-    """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column."""
-    rest = itertools.dropwhile(lambda line: not line.strip(), lines)
-    first = next(rest, "")
-    if hint := re.fullmatch(r'sep=([^"\r\n])\s*', first):  # A hint for Excel.
-        first = next(rest, "")
-    unquoted = re.sub(r'"[^"]*"', "x", first)
-    has_tabs = re.search(r"[^,;\s]\t+\S", unquoted)  # A column's name may hold commas, but never a tab.
-    delimiter = hint[1] if hint else "\t" if has_tabs else max(",;\t", key=unquoted.count)
-    is_spaced = 0 < unquoted.count(f"{delimiter} ") == unquoted.count(delimiter)
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_ARGUMENTS))
-    reader = csv.reader(itertools.chain([first], rest), delimiter=delimiter, skipinitialspace=is_spaced, strict=True)
-    filled = (cells for cells in reader if "".join(cells).strip())
+def _csv_rows(lines: Iterable[str], reading: tables.Reading, names: Collection[str]) -> Iterator[_Row]:
+    """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column.
+
+    `names` are those in the arguments' placeholders.
+    """
+    records = reading.records(lines)
     try:
-        header = [name.strip() for name in next(filled, [])]
+        header = [name.strip() for name in next(records, [])]
         if twice := [name for name in header if name and header.count(name) > 1]:
             raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")
-        for cells in filled:
+        for cells in records:
             # The first column may have no name, as pandas writes its index.
-            if len(cells) != len(header) or any(
-                cell for name, cell in zip(header[1:], cells[1:], strict=True) if not name
-            ):
+            unnamed = (cell for name, cell in zip(header[1:], cells[1:], strict=False) if not name)
+            if len(cells) != len(header) or any(unnamed):
                 raise _Bad(
                     f"has {len(cells)} fields, and the header names {sum(map(bool, header))}: begin the file with the "
-                    f"columns' names, and put quotes around any field that holds a {delimiter!r}"
+                    f"columns' names, and put quotes around any field that holds a {reading.delimiter!r}"
+                    + f", or write {{{header[0]}}} if that is its only column" * (len(header) == 1 and not any(names))
                 )
+            if not header[0] and cells[0] and not cells[0].isdecimal() and "" in names:
+                raise _Bad(f"has {cells[0][:50]!r} in a column with no name: name that column in the header")
             fields = {name: cell for name, cell in zip(header, cells, strict=True) if name}
             text = json.dumps(fields, ensure_ascii=False)
             yield _Row(text, text if len(fields) != 1 else "".join(fields.values()), fields)

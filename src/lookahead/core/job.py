@@ -62,6 +62,7 @@ class Job(NamedTuple):
     is_retry: bool = False  # Its record is not empty at its first attempt.
     callback: tuple[str, ...] = ()  # The address to which its end is reported, and the secret that signs the report.
     team: str = ""  # Set by the gateway, whatever the client says. An operator's own runs have none.
+    content: str = ""  # Of a retry's new code: the hash of all its files, without their times.
 
     @property
     def program(self) -> str:

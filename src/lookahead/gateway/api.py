@@ -234,16 +234,21 @@ class Operations:
     async def quota(self, name: str) -> Values:
         yield Answer([pool for pool in self._desk.quotas() if pool["name"] == name])
 
-    async def cancel(self, run: str, turn: str | None = None) -> Values:
-        await self._desk.cancel(run, turn)
+    async def cancel(self, run: str, turn: str | None = None, force: bool = False) -> Values:
+        await self._desk.cancel(run, turn, force)
         yield Answer(None)
 
     async def cancel_all(
-        self, state: str | None, submitter: str | None, script: str | None, asked: float | None = None
+        self,
+        state: str | None,
+        submitter: str | None,
+        script: str | None,
+        asked: float | None = None,
+        force: bool = False,
     ) -> Values:
         if not (submitter or "").isprintable():
             raise Refused("a submitter's name has only printable characters")
-        cancelled = await self._desk.cancel_all(state, submitter, script, asked, self._caller.only_team)
+        cancelled = await self._desk.cancel_all(state, submitter, script, asked, self._caller.only_team, force)
         yield Answer([*map(self._caller.shown, cancelled)])
 
     async def delete(self, run: str, turn: str | None = None) -> Values:
@@ -310,8 +315,8 @@ class Operations:
                 yield result
         yield Answer(None)
 
-    async def cancel_batch(self, name: str, ticket: bytes, turn: int) -> Values:
-        await self._desk.batches.cancel(await self._desk.batches.named(name, ticket, turn))
+    async def cancel_batch(self, name: str, ticket: bytes, turn: int, force: bool = False) -> Values:
+        await self._desk.batches.cancel(await self._desk.batches.named(name, ticket, turn), force)
         yield Answer(None)
 
     async def change_batch(self, name: str, ticket: bytes, turn: int, code: Job | None, env: dict[str, str]) -> Values:

@@ -14,8 +14,8 @@ from collections.abc import Sequence
 
 from lookahead.core import job
 from lookahead.core.api import Conflict, Refused
+from lookahead.gateway.actors import Actors
 from lookahead.gateway.host import Host
-from lookahead.gateway.outcomes import Outcomes
 from lookahead.gateway.peers import Peers
 from lookahead.store import batches, endings
 from lookahead.store.batch_results import BatchResults
@@ -36,10 +36,10 @@ _EXPIRY_REST = 2.0  # Times as long as a page took, so that saves do not queue b
 
 class Batches:
     def __init__(
-        self, store: PostgresStore, queue: Queue, peers: Peers, host: Host, outcomes: Outcomes, cleanup: Cleanup
+        self, store: PostgresStore, queue: Queue, peers: Peers, host: Host, actors: Actors, cleanup: Cleanup
     ) -> None:
         self.store, self.results = ClusterBatches(store, queue), BatchResults(store)
-        self._peers, self._host, self._outcomes, self._cleanup = peers, host, outcomes, cleanup
+        self._peers, self._host, self._actors, self._cleanup = peers, host, actors, cleanup
         self._asked = asyncio.Event()  # A client of this gateway has just started a batch.
         self._plans: dict[tuple[bytes, int], Plan | None] = {}  # Of the running batches, by ticket and turn.
 
@@ -60,12 +60,12 @@ class Batches:
             raise batches.unknown(name)
         return batch if turn is None else batch._replace(turn=turn)
 
-    async def cancel(self, batch: BatchStatus) -> None:
-        cancelled = await self.store.stop(batch, "cancelled")
+    async def cancel(self, batch: BatchStatus, force: bool = False) -> None:
+        await self.store.stop(batch, "cancelled")
         self._host.check_soon()
         if (await self.store.status(batch.name)).state != "cancelled":
             raise Conflict(f"batch {batch.name} was not cancelled, since another command changed it first")
-        await self._outcomes.await_ends(cancelled)
+        await self._actors.confirm_cancelled(await self.store.runs_in(batch, "cancelled"), force)
 
     async def stop_matching(
         self, submitter: str | None, script: str | None, asked: float | None, team: str | None
@@ -83,11 +83,15 @@ class Batches:
         return cancelled
 
     async def change_code(self, batch: BatchStatus, code: job.Job | None, env: dict[str, str]) -> None:
-        """Give the rows that have not begun the folder and script of `code`, and these variables."""
+        """Give the rows that have not begun the folder and script of `code`, and these variables.
+
+        The batch is left stopped, so that no run with the old code stays in the queue.
+        """
         if (plan := await self.store.plan(batch.name, batch.ticket)) is None:
             raise batches.unknown(batch.name)
         plan = plan._replace(job=job.with_code(plan.job, code), env=plan.env | env)
         job.check(batch.name, plan.job, plan.env)
+        await self.store.stop(batch, "stopped", "its code was changed")
         await self.store.replace_plan(batch, plan)
 
     async def resume(self, batch: BatchStatus) -> None:
@@ -95,6 +99,8 @@ class Batches:
         self._asked.set()
 
     async def delete(self, batch: BatchStatus) -> None:
+        if lingering := await self._actors.lingering(await self.store.runs_in(batch, "cancelled", "parked", "failed")):
+            await self._actors.require_none(min(lingering), "deleted")
         if not await self.store.begin_deleting(batch):
             raise Conflict(f"batch {batch.name} is running: stop it with `lookahead cancel --batch`, then delete it")
         for _ in range(_DELETE_TRIES):

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 
 import aiohttp
+from yarl import URL
 
 from lookahead.core import callback
 from lookahead.core.addresses import is_machines_own
@@ -82,7 +83,8 @@ async def _post(session: aiohttp.ClientSession, report: Report) -> tuple[int, st
     (url, secret), body = report.target, json.dumps(report.event).encode()
     try:
         headers = callback.headers(secret, f"msg_{report.id}", time.time(), body) | {"Content-Type": "application/json"}
-        async with session.post(url, data=body, headers=headers, allow_redirects=False) as answer:
+        address = URL(url, encoded=url.isascii() and " " not in url)  # Its receiver may have signed that very text.
+        async with session.post(address, data=body, headers=headers, allow_redirects=False) as answer:
             return answer.status, f"the answer had status {answer.status}"
     except Exception as error:  # An odd address can raise almost anything.
         return 0, f"it met a {type(error).__name__}"

@@ -56,9 +56,9 @@ class Desk:
         self.store, self.hub, self.counters = store, peers.hub, host.counters
         self.bundles, self._outcomes = bundles, outcomes
         self.boot, self.accounts = peers.boot, host.tenancy.accounts
-        self.cleanup = Cleanup(store, self._stopping)
-        self.batches = Batches(store, queue, peers, host, outcomes, self.cleanup)
-        self._reruns = Reruns(store, queue, host)
+        self.cleanup = Cleanup(store, self._stopping, outcomes.actors.lingering)
+        self.batches = Batches(store, queue, peers, host, outcomes.actors, self.cleanup)
+        self._reruns = Reruns(store, queue, host, outcomes.actors)
 
     @property
     def ready(self) -> bool:
@@ -111,15 +111,15 @@ class Desk:
             return found
         raise unknown(run)
 
-    async def cancel(self, run: str, turn: str | None = None) -> None:
+    async def cancel(self, run: str, turn: str | None = None, force: bool = False) -> None:
         await self._queue.cancel(run, turn)
         self._host.check_soon()
         found = await self.run(run)
-        if found.state in ("finished", "failed"):
+        if found.state == "finished" or (found.state == "failed" and not force):
             raise Conflict(f"run {run} has already {found.state}, so there is nothing to cancel")
-        if found.state != "cancelled":
+        if found.state not in ("cancelled", "failed"):
             raise _overtaken(run, "cancelled")
-        await self._outcomes.await_ends([run])
+        await self._outcomes.actors.confirm_cancelled([run], force)
 
     async def cancel_all(
         self,
@@ -128,17 +128,22 @@ class Desk:
         script: str | None,
         asked: float | None = None,
         team: str | None = None,
+        force: bool = False,
     ) -> list[str]:
         cancelled = []
         if state in (None, "queued"):
             cancelled = await self.batches.stop_matching(submitter, script, asked, team)
         cancelled += await self._queue.cancel_all(state, submitter, script, asked, team)
         self._host.check_soon()
-        await self._outcomes.await_ends(cancelled)
+        # Not only those: this request may be a repeat, which finds them cancelled.
+        matching = await self._queue.matching(["cancelled"], submitter, script, team)
+        await self._outcomes.actors.confirm_cancelled(matching, force)
         return cancelled
 
     async def delete(self, run: str, turn: str | None = None) -> None:
         """A run that is not there counts as deleted, since a request may come twice."""
+        if (found := await self.store.run(run)) and found.state not in ("queued", "running"):
+            await self._outcomes.actors.require_none(run, "deleted")
         for _ in range(_DELETE_TRIES):
             await self.cleanup.delete(run, turn)
             if (left := await self.store.run(run)) is None:

@@ -11,7 +11,8 @@ from typing import NoReturn
 
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
-from lookahead.core.nodes import Inquire, Outcome, OutcomeKept, Unsent, receipt_for
+from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
+from lookahead.gateway.actors import Actors
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.peers import Peers
 from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
@@ -25,7 +26,6 @@ PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at wo
 _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
-_CANCEL_SECONDS, _CANCEL_POLL_SECONDS = 5.0, 0.1
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
 
 
@@ -44,7 +44,8 @@ class Outcomes:
     def __init__(
         self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, finishing: Callable[[str], bool]
     ) -> None:
-        self._store, self._queue, self._peers, self._fleet, self._finishing = store, queue, peers, fleet, finishing
+        self._store, self._queue, self._peers, self._fleet = store, queue, peers, fleet
+        self.actors = Actors(store, queue, peers, fleet, finishing)
         self._saving: set[OutcomeKept] = set()
 
     async def wait(self, run: str, key: str, epoch: int) -> bool:
@@ -61,53 +62,22 @@ class Outcomes:
             record = await self._read(run, key)
             if record.whole(key) or key not in record.intents:
                 return False
-            is_silent = self._gateway_is_silent(sender) or self._runner_is_silent(place)
+            is_silent = self.actors.is_silent(sender) or self._runner_is_silent(place)
             hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent)
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
-        return self._gateway_is_silent(sender)
+        return self.actors.is_silent(sender)
 
     async def await_alone(self, run: str) -> bool:
         """Whether all of a run's scripts but the latest have ended, or do so in good time."""
         for _ in range(1 + round(PATIENCE_SECONDS / _POLL_SECONDS)):
             record = Record(await self._store.rows(run, [Kind.PLACE, Kind.GONE]))
             record.gone.add(max(record.places, default=0))
-            if not self._may_live(run, record):
+            if not self.actors.runners(run, record):
                 return True
             await asyncio.sleep(_POLL_SECONDS)
         return False
-
-    async def await_ends(self, runs: Sequence[str]) -> None:
-        """Return once the scripts of runs that were cancelled have ended. Raise `Conflict` if that is not known."""
-        count, waited, in_vain = len(runs), 0.0, 0.0
-        while True:
-            records = {run: Record(rows) for run, rows in (await self._store.unheard(runs)).items()}
-            if not (alive := {run: on for run, record in records.items() if (on := self._may_live(run, record))}):
-                return
-            runs = list(alive)
-            runners = (self._fleet.runner_at(place) for run in runs for place in records[run].places.values())
-            in_vain = 0.0 if any(runners) else in_vain + _CANCEL_POLL_SECONDS
-            if in_vain > _CANCEL_SECONDS or (waited := waited + _CANCEL_POLL_SECONDS) > PATIENCE_SECONDS:
-                which = f"run {runs[0]} is cancelled, but its script"
-                if count > 1:
-                    which = f"{count:,} runs are cancelled, but the script of {len(runs):,}, such as {runs[0]},"
-                raise Conflict(
-                    f"{which} may still act: {alive[runs[0]][0]} has not said that it has ended. It ends when that "
-                    "runner is heard from, and any side effect that it is sending is over. Cancel it again to check"
-                )
-            await asyncio.sleep(_CANCEL_POLL_SECONDS)
-
-    def _may_live(self, run: str, record: Record) -> list[str]:
-        """The runners on which a script of this run may be alive. Each is asked, if it can be."""
-        alive = []
-        for born in record.places.keys() - record.gone:
-            if not self._fleet.is_dead(place := record.places[born]):
-                alive.append(place.runner)
-                if runner := self._fleet.runner_at(place):
-                    runner.entrust(run, born)
-                    runner.channel.send(Inquire(run, born))
-        return alive
 
     def save(self, runner: Runner, news: Outcome | Unsent | Gone) -> None:
         which = receipt_for(news)
@@ -136,7 +106,7 @@ class Outcomes:
             rows = await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT, Kind.WARNED])
             record = Record(rows)
             unheard = record.places.keys() - record.gone
-            alive = self._may_live(run.id, record)
+            alive = self.actors.runners(run.id, record)
             heard = {runner.boot for runner in self._fleet.runners if not runner.silent}
             woken = (place for born, place in away.items() if place.boot in heard or born in record.gone)
             back = next((place for place in woken if not self._fleet.is_dead(place)), None)
@@ -150,9 +120,7 @@ class Outcomes:
                 )
             away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
             if key in record.intents:
-                sender = await self._queue.owner(run.id, record.intents[key])
-                if sender and (self._gateway_is_silent(sender) or self._gateway_is_at_work(run.id)):
-                    alive.append(sender.partition("/")[0])
+                alive += filter(None, [await self.actors.sender(run.id, record.intents[key])])
             if force or not alive:
                 await self._store.write(
                     [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]
@@ -193,14 +161,7 @@ class Outcomes:
         return Record(await self._store.rows(run, [Kind.INTENT, *UNFENCED], key))
 
     def _at_work(self, run: str) -> bool:
-        return self._gateway_is_at_work(run) or any(run in runner.finishing for runner in self._fleet.runners)
-
-    def _gateway_is_at_work(self, run: str) -> bool:
-        live = (member for member in self._peers.members if member.state == "live")
-        return self._finishing(run) or any(run in member.report.finishing for member in live)
-
-    def _gateway_is_silent(self, boot: str | None) -> bool:
-        return any(m.boot == boot and m.state != "dead" and m.term != m.report.term for m in self._peers.members)
+        return self.actors.is_at_work(run) or any(run in runner.finishing for runner in self._fleet.runners)
 
     def _runner_is_silent(self, place: Place | None) -> bool:
         if place is None or self._fleet.is_dead(place):

@@ -11,6 +11,7 @@ from lookahead.core.identity import digest
 from lookahead.core.job import Job
 from lookahead.core.messages import Trail
 from lookahead.core.wire import pack
+from lookahead.gateway.actors import Actors
 from lookahead.gateway.follow import unknown
 from lookahead.gateway.host import Host
 from lookahead.record import bequest
@@ -25,8 +26,8 @@ _ENTRIES_A_ROW = 64
 
 
 class Reruns:
-    def __init__(self, store: PostgresStore, queue: Queue, host: Host) -> None:
-        self._store, self._queue, self._host = store, queue, host
+    def __init__(self, store: PostgresStore, queue: Queue, host: Host, actors: Actors) -> None:
+        self._store, self._queue, self._host, self._actors = store, queue, host, actors
 
     async def retry(self, run: str, code: Job | None, env: Mapping[str, str], may_repeat: bool, waits: bool) -> str:
         """Return the id of the run's retry with this code, which is made unless it is there.
@@ -35,18 +36,25 @@ class Reruns:
         cancelled, for its batch to resume.
         """
         code_name = code and (code.script, code.code)
-        request = digest(pack((code_name, sorted(env.items()), may_repeat)))
+        program = digest(pack((code_name, sorted(env.items()), may_repeat)))
+        request = f"{program} {code.content}" if code and code.content else program
         while True:
             if await self._store.run(new := bequest.next_id(run)) is None:
                 await self._make(run, new, code, env, request, may_repeat, waits)
-            if await self._store.run(new) is None:
+            if (entries := await self._trail(new)) is None:
                 raise Conflict(f"run {run} was not retried, since another command changed it first")
-            heading = bequest.heading_of(Record(await self._store.rows(new, [Kind.TRAIL])).trail)
-            if heading is None or heading.earlier != run:
-                raise Conflict(f"the retry of run {run} needs the id {new}, which another run has: delete that")
+            heading = bequest.heading_after(run, await self._trail(run), entries)
             if heading.request == request:
                 return new
+            if may_repeat and heading.request.partition(" ")[0] == program:  # A log in the folder may have grown.
+                raise Conflict(
+                    f"run {run} has been retried as {new}, with this code but other files beside it: "
+                    f"follow that run, or retry {new} to make its side effects once more"
+                )
             run = new
+
+    async def _trail(self, run: str) -> list[bytes] | None:
+        return Record(await self._store.rows(run, [Kind.TRAIL])).trail if await self._store.run(run) else None
 
     async def _make(
         self, run: str, new: str, code: Job | None, env: Mapping[str, str], request: str, may_repeat: bool, waits: bool
@@ -60,12 +68,15 @@ class Reruns:
         changed = [name for name, value in env.items() if given.get(name, value) != value]
         asked, given = self._host.with_imports(job.with_code(asked, code))._replace(is_retry=True), {**given, **env}
         job.check(new, asked, given)
+        await self._actors.require_none(run, "retried")
+        if not found.own_epochs:
+            found = found._replace(epoch=await self._queue.skip_first_attempt(found))
         record = await asyncio.to_thread(Record, await self._store.rows(run, _KINDS))
         entries, rows = await asyncio.to_thread(bequest.make, found, record, request, may_repeat, changed)
         for first in range(0, len(entries), _ENTRIES_A_ROW):
             rows.append(trail_row(Trail(first, tuple(entries[first : first + _ENTRIES_A_ROW]))))
-        warning = bequest.warning(found) if record.trail else None
-        last_row = trail_row(Trail(len(record.trail), (warning,))) if warning else None
+        warning, start = bequest.warning(found), entries[:1] * (not record.trail)
+        last_row = trail_row(Trail(len(record.trail), (*start, warning))) if warning else None
         await with_folder(
             self._store,
             asked.bundle,

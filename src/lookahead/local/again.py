@@ -17,7 +17,7 @@ from contextlib import suppress
 from io import FileIO
 from pathlib import Path
 
-from lookahead.core import vault
+from lookahead.core import disk, vault
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import run_folder
 from lookahead.local.launch import WITHOUT_FOLDER, launch
@@ -64,7 +64,9 @@ def begin_log(run: str) -> FileIO:
     log = FileIO(os.open(f"{path}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w")
     fcntl.flock(log, fcntl.LOCK_EX)
     Path(path).with_name(logs.CUT).unlink(missing_ok=True)
+    Path(path).with_name(logs.OPEN).touch(0o600)
     os.replace(f"{path}.new", path)
+    disk.sync(Path(path).parent)
     return log
 
 
@@ -81,6 +83,17 @@ def copy_output(run: str, script: subprocess.Popen[bytes], log: FileIO) -> None:
             if is_whole and not (is_whole := _keep(log.fileno(), data)):
                 with suppress(OSError):
                     Path(run_folder(run), logs.CUT).touch(0o600)
+    if is_whole:
+        with suppress(OSError):
+            _secure(Path(run_folder(run)), log)
+
+
+def _secure(folder: Path, log: FileIO) -> None:
+    os.fsync(log.fileno())
+    with suppress(FileNotFoundError):
+        disk.sync(folder / logs.NAMES[2])
+    (folder / logs.OPEN).unlink()
+    disk.sync(folder)
 
 
 def main(run: str) -> int:

@@ -30,7 +30,7 @@ from lookahead.local import again, sidecar
 from lookahead.local.launch import WITHOUT_FOLDER
 from lookahead.store import batches, sqlite
 from lookahead.store.base import Batch, Kind, Row
-from lookahead.store.local_batches import UNSETTLED, BatchFile, StoredRow
+from lookahead.store.local_batches import BatchFile, StoredRow
 
 _SCRIPT = WITHOUT_FOLDER + "from lookahead.local.member import become_script; become_script()"
 _LOOK_SECONDS = 0.2
@@ -74,10 +74,6 @@ class Driver:
                 kill_family(script.pid)
 
     async def run(self) -> None:
-        to_resume = ("running", "interrupted") if self._batch.state().state == "running" else ()
-        for row in self._batch.rows(UNSETTLED):
-            outcome = present_outcome(row.run)
-            self._batch.set_outcome(row.number, "waiting" if outcome in to_resume else outcome)
         while self._look():
             done, self._rows = await asyncio.wait(self._rows, timeout=_LOOK_SECONDS, return_when="FIRST_COMPLETED")
             for task in done:

@@ -70,7 +70,7 @@ def launch(
             _restore_hashing(trail.decode(record.saved[0]).hash_seed)
         _note_launch(folder, wire.pack((_LAUNCH_VERSION, script, tuple(args), os.getcwd(), settings)))
         if has_finished:
-            logs.keep_as_finished(folder)
+            logs.keep_as_finished(folder, but_whole=is_again or bool(of_driver))
             _note_end(folder)
         logs.clear(folder, but_whole=is_again or bool(of_driver))
         if not is_again:

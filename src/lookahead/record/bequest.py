@@ -9,6 +9,7 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import Any, NamedTuple
 
 from lookahead.core.api import Conflict
@@ -53,6 +54,22 @@ def heading_of(entries: Sequence[bytes]) -> Heading | None:
     """That of a retry, from its trail."""
     entry: Any = trail.decode(entries[1]) if len(entries) > 1 else None
     return Heading(*entry.value) if facts.RETRY_HEADING.is_in(entry) else None
+
+
+def heading_after(run: str, earlier: Sequence[bytes] | None, retry: Sequence[bytes]) -> Heading:
+    """Return the heading of the run whose trail is `retry`, or raise `Conflict` unless that is this run's retry.
+
+    `earlier` is this run's trail, unless it has been deleted. A retry has its seed, which tells it from the retry of an
+    older run with the same id.
+    """
+    heading = heading_of(retry)
+    if heading is None or heading.earlier != run or (earlier is not None and _seed(earlier) != _seed(retry)):
+        raise Conflict(f"the retry of run {run} needs the id {next_id(run)}, which another run has: delete that")
+    return heading
+
+
+def _seed(entries: Sequence[bytes]) -> bytes | None:
+    return trail.decode(entries[0]).seed if entries else None
 
 
 def refuse_active(run: Run) -> None:
@@ -123,7 +140,7 @@ class _Earlier:
             if not self._doubts.take(entry):
                 self._take(entry)
         self.heading = heading_of(record.trail) or Heading("", "", False, False, (), (), (), ())
-        self._inherited = [Item(*fields) for fields in self.inputs[facts.RETRY_ITEM]]
+        self._inherited = list(map(inheritance.read_item, self.inputs[facts.RETRY_ITEM]))
         self._choices = {(one.step, one.role): one for one in (Choice(*it) for it in self.inputs[facts.RETRY_CHOICE])}
         effects = [one for one in self._choices.values() if one.role == EFFECT]
         writes = [(self.steps[one.step].write, self._was_made(one)) for one in effects]
@@ -181,7 +198,7 @@ class _Earlier:
         for note in self._uses:
             key = note.key
             verb, paths = key[OPERATION], [one for one in key[PATH:] if type(one) is str and one]
-            if not paths or key in chores:
+            if not paths or (key in chores and verb != "open"):  # Keeping a log is a chore too.
                 continue
             if note.kind == notes.SEEN:
                 read.update(paths[:1] * (verb == "read" and paths[0] not in written))
@@ -266,21 +283,12 @@ class _Earlier:
             front, _, last = key.rpartition(".")
             key, was_sent = f"{front}.{int(last) + _AGAIN}", True
         parts = [] if settled else self._parts.get(key, [])
-        if inheritance.is_model_call(step.shown):
-            # Any service may have such a route, and the record lacks the request, so the answer has to tell.
-            is_success = _is_success(parts, is_model=True)
-            if is_success and _is_from_model(parts):
-                if outcome := _joined(parts):
-                    yield item._replace(role=MODEL, outcome=outcome), ""
-                    return
-                is_success = False
-            item = item._replace(is_excused=not is_success)  # It counts only if the retry's request has no prompt.
         if settled or was_sent or parts or key in self._record.intents:
             item = item._replace(outcome=_joined(parts))
             yield item, _error_in(item, step)
 
     def _command(self, step: Step) -> Any:
-        """The outcome and events of a command, if the script can do without its running.
+        """The outcome, events and exit code of a command, and what it has left, if the script can do without it.
 
         It cannot if a fresh folder would lack what the command made, if the command may have worked on a file that the
         script makes anew, or if the script looked at files between two commands, since the later may have changed them.
@@ -294,7 +302,14 @@ class _Earlier:
         if leg.how != values.RETURNED or len(exits) != 1 or any(event.kind not in _PLAIN_EVENTS for event in noted):
             return None
         plain_exit = events.EXIT(exits[0].code, exits[0].gate, None)
-        return leg.outcome, [plain_exit if event.kind == events.EXIT else event for event in noted], plain_exit.code
+        plain_events = [plain_exit if event.kind == events.EXIT else event for event in noted]
+        return leg.outcome, plain_events, plain_exit.code, self._left_outside
+
+    @cached_property
+    def _left_outside(self) -> tuple[list[str], list[bytes]]:
+        """The paths outside a cluster run's folder that its commands have changed, and its machines' boot ids."""
+        stands = {note.path: note.stands for note in self._notes[notes.OUTSIDE]}
+        return list(filter(stands.get, stands)), sorted({note.boot for note in self._notes[notes.ATTEMPT]})
 
 
 def _may_be_output(path: str) -> bool:
@@ -303,7 +318,7 @@ def _may_be_output(path: str) -> bool:
 
 
 def _error_in(item: Item, step: Step) -> str:
-    if item.outcome is None or step.kind == trail.TOOL or item.role == MODEL:
+    if item.outcome is None or step.kind == trail.TOOL:
         return ""
     if step.kind == trail.CROSSING:
         return "" if item.outcome[2] == 0 else "unknown"
@@ -311,7 +326,7 @@ def _error_in(item: Item, step: Step) -> str:
     if not failure and head[0] < 400:
         return ""
     is_refused = failure[0] in UNSENT if failure else head[0] < 500
-    return "refused" if is_refused or step.name in ("GET", "HEAD") else "unknown"
+    return "refused" if is_refused else "unknown"
 
 
 def _joined(parts: Sequence[Part]) -> Any:
@@ -328,20 +343,12 @@ def _joined(parts: Sequence[Part]) -> Any:
     return bytes(data), head and tuple(head), failure and tuple(failure), cuts
 
 
-def _read(parts: Sequence[Part], is_model: bool) -> Reader:
-    reader = Reader(is_model)
-    for part in parts:
-        reader.read(part)
-    return reader
-
-
-def _is_from_model(parts: Sequence[Part]) -> bool:
-    reader = _read(parts, True)
-    return reader.tokens > 0 or reader.is_stream or b'"model' in parts[0].data
-
-
 def _is_success(parts: Sequence[Part], is_model: bool) -> bool:
     if not (parts and parts[-1].last) or parts[-1].failure:
         return False
-    head = parts[0].head
-    return head is None or 300 <= head.status < 400 or _read(parts, is_model).is_success
+    if (head := parts[0].head) is None or 300 <= head.status < 400:
+        return True
+    reader = Reader(is_model)
+    for part in parts:
+        reader.read(part)
+    return reader.is_success

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 LOOKUP, EFFECT, MODEL, CALL = "lookup", "effect", "model", "call"
-"""What an item is. A `MODEL` is a model call that nothing marks, and a `CALL` is one of a side-effect tool."""
+"""What an item is. A `CALL` is one of a side-effect tool. Only 86da5a3f wrote `MODEL`, for an unmarked model call."""
 
 TAKEN, NEW, HELD = "taken", "new", "held"
 """A step has had an item's outcome, or is made afresh, or has parked the run."""
@@ -43,8 +43,7 @@ class Item(NamedTuple):
     asked: str
     shown: str
     outcome: Any  # None if it cannot be replayed.
-    # Only an equal side effect parks for it: a step was settled in its place, or it may be a failed model call.
-    is_excused: bool = False
+    is_excused: bool = False  # Only an equal side effect parks for it, since a step was settled in its place.
 
 
 class Choice(NamedTuple):
@@ -53,6 +52,11 @@ class Choice(NamedTuple):
     what: str
     item: int  # The item that it has used up, or -1.
     excuses: int = -1  # The item that a held step may stand for. With `FREED`, the one that it did not.
+
+
+def read_item(fields: Any) -> Item:
+    item = Item(*fields)
+    return item._replace(role=EFFECT) if item.role == MODEL else item
 
 
 def call_prefix(seed: bytes, earlier: str) -> str:

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 NAMES = {1: "stdout.log", 2: "stderr.log"}
 WHOLE = "stdout.whole"  # Stands for the first, after `resume`: see `local.again`.
 CUT = "stdout.cut"  # An empty file, which says that the end of that one could not be written.
+OPEN = "stdout.open"  # An empty file, which is there until all of that one is safely on the disk.
 _IN_CLEAR = {1: "stdout", 2: "stderr"}  # Of releases up to 0.2.0.
 FINISHED = "finished"  # A folder with the logs of the last attempt that came to its end.
 _PIECE = 1 << 20
@@ -24,10 +25,10 @@ def begin(folder: str, name: str) -> int:
     return os.open(os.path.join(folder, name), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
 
-def keep_as_finished(folder: str) -> None:
+def keep_as_finished(folder: str, but_whole: bool) -> None:
     """Call before a finished run is replayed, which may park before it has printed it all again."""
     os.makedirs(kept := os.path.join(folder, FINISHED), 0o700, exist_ok=True)
-    names = [name for name in (*NAMES.values(), *_IN_CLEAR.values(), WHOLE) if os.path.exists(f"{folder}/{name}")]
+    names = [name for name in _names(but_whole) if os.path.exists(f"{folder}/{name}")]
     if NAMES[1] in names or _IN_CLEAR[1] in names:  # Otherwise a launch that failed has moved them already.
         clear(kept, but_whole=False)
     for name in names:
@@ -36,9 +37,13 @@ def keep_as_finished(folder: str) -> None:
 
 def clear(folder: str, but_whole: bool) -> None:
     """Call before an attempt can be seen to have begun, so that nobody takes the last one's output for its own."""
-    for name in *NAMES.values(), *_IN_CLEAR.values(), *[WHOLE] * (not but_whole):
+    for name in *_names(but_whole), *[OPEN] * (not but_whole):
         with suppress(FileNotFoundError):
             os.unlink(os.path.join(folder, name))
+
+
+def _names(but_whole: bool) -> tuple[str, ...]:
+    return *NAMES.values(), *_IN_CLEAR.values(), *[WHOLE] * (not but_whole)
 
 
 class Reader:

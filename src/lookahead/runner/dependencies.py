@@ -27,6 +27,7 @@ from lookahead.runner.projects import Project, RunUv, are_installed, read_output
 
 INSTALL_SECONDS = 600.0
 UNUSED_SECONDS = 7 * 24 * 3600.0  # What no script has used for this long is deleted.
+_LAYOUT = 2  # Of an install. Layout 1 had no hook for .pth files, and could have a namesake of a locked package.
 _ANSWERS = 10_000  # So many are remembered.
 _NOWHERE = "/"  # Where uv takes no settings from a project around the cluster's folder.
 _LIBRARIES = "site-packages"  # By this name the runtime tells libraries from the user's code.
@@ -110,7 +111,7 @@ class Installer:
                 return None
         if not requirements:
             return None
-        asked = repr((sys.version, requirements, settings)) + (project.content(requirements) if project else "")
+        asked = repr((_LAYOUT, sys.version, requirements, settings, project and project.content(requirements)))
         target: Path = await self._once(asked, occasion, self._provide, asked, requirements, project, uv)
         if not target.exists():  # It has been pruned since.
             target = await self._once(asked, "", self._provide, asked, requirements, project, uv)
@@ -149,6 +150,7 @@ class Installer:
                 await project.install(requirements, options, unfinished, uv)
             else:
                 await uv(["pip", "install", *options, "--", *requirements], _NOWHERE, [unfinished])
+            _add_site_hook(Path(unfinished, _LIBRARIES))
             if (
                 await _contents(requirements, uv, self._builder) != contents
             ):  # It is not known which of the two was installed.
@@ -161,6 +163,13 @@ class Installer:
         finally:
             shutil.rmtree(unfinished, ignore_errors=True)
         return target
+
+
+def _add_site_hook(libraries: Path) -> None:
+    if not libraries.is_symlink() and any(libraries.glob("*.pth")):
+        (libraries / "sitecustomize").mkdir()  # As a package, it comes before any module of that name beside it.
+        with open(libraries / "sitecustomize/__init__.py", "xb") as hook:
+            hook.write(Path(__file__).with_name("site_hook.py").read_bytes())
 
 
 def prune(folder: Path) -> None:

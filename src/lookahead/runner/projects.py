@@ -26,6 +26,8 @@ RunUv = Callable[[list[str], str, list[str]], Awaitable[None]]
 """Runs uv with these words, in this folder. It has to be able to change the folders that follow."""
 
 _OVERRIDES = "--overrides=../never"
+_EXPORT = "export", "--frozen", "--no-default-groups", "--no-emit-project", f"--no-emit-package={OWN_NAME}"
+_LISTED, _LOCK = ".lookahead-requirements.txt", "pylock.lookahead.toml"
 
 
 class Project:
@@ -63,8 +65,7 @@ class Project:
         static = [text for text in declared if project.canonical(text) not in sourced]
         names_itself = any(project.local_path(line) == "." for line in listed)
         if self.is_locked:
-            unwanted = ["--no-dev", "--no-emit-project", f"--no-emit-package={OWN_NAME}"]
-            listed = await self._ask(["export", "--frozen", "--no-hashes", *unwanted], run_uv)
+            listed = await self._ask([*_EXPORT, "--no-hashes"], run_uv)
         elif sourced if is_static else (names_itself or not listed):
             is_in_toml = self._metadata or "poetry" in self._toml.get("tool", {})
             if is_in_toml or "setup.py" in self._files:
@@ -93,13 +94,24 @@ class Project:
         return list(project.requirement_lines((self._files | {"setup.cfg": text.encode()}).get, "setup.cfg"))
 
     async def install(self, requirements: Sequence[str], options: list[str], target: str, run_uv: RunUv) -> None:
-        """Run uv inside a copy of the project, so that its paths and its settings for uv apply."""
+        """Run uv inside a copy of the project, so that its paths and its settings for uv apply.
+
+        A list has only names and versions. So uv is also given the lock, or the file that has the sources.
+        """
         with self._unpacked() as folder:
-            Path(folder, listed := ".lookahead-requirements.txt").unlink(missing_ok=True)  # It might be a link.
-            Path(folder, listed).write_text("\n".join(requirements), "utf-8")
-            await run_uv(
-                ["pip", "install", *options, _OVERRIDES, "-r", listed], folder, [os.path.dirname(folder), target]
-            )
+            install, writable = ["pip", "install", *options], [os.path.dirname(folder), target]
+            for name in _LISTED, _LOCK:
+                Path(folder, name).unlink(missing_ok=True)  # It might be a link.
+            Path(folder, _LISTED).write_text("\n".join(requirements), "utf-8")
+            if self.is_locked:
+                locked = await self.requirements(run_uv)
+                await run_uv([*_EXPORT, "--no-editable", "--format=pylock.toml", f"-o{_LOCK}"], folder, writable)
+                await run_uv([*install, "-r", _LOCK], folder, writable)
+                if {*requirements} <= {*locked}:  # Or else a script has added its own, and uv keeps what is there.
+                    return
+            elif "'index':" in repr(self._uv.get("sources")):
+                install += ["--no-editable", "-r", "pyproject.toml"]
+            await run_uv([*install, _OVERRIDES, "-r", _LISTED], folder, writable)
 
     async def _ask(self, words: list[str], run_uv: RunUv) -> list[str]:
         with self._unpacked() as folder:
@@ -111,7 +123,7 @@ class Project:
         """Text that changes with uv's settings, and with those files of the project that the requirements name."""
         named = [project.local_path(line) for line in requirements]
         named += [os.path.normpath(found[1]) for line in requirements if (found := re.match(r"-\S+[\s=]+(\S+)", line))]
-        tops = tuple(f"{path}/" for path in ("uv.toml", *named) if path)
+        tops = tuple(f"{path}/" for path in ("uv.toml", "uv.lock", *named) if path)
         for path in (os.fsdecode(entry.path) for entry in self._entries if entry.is_in_parts):
             if f"{path}/".startswith(tops):
                 raise CannotInstall(f"{CANNOT_INSTALL}: {path} is too large to install from a folder of over 64 MiB")

@@ -13,8 +13,7 @@ import stat
 
 from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
-from lookahead.dialects import has_prompt
-from lookahead.process import origin
+from lookahead.process import origin, proc
 from lookahead.record import facts, inheritance, trail, values
 from lookahead.record.inheritance import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
 from lookahead.record.trail import End, Leg, Step
@@ -26,7 +25,6 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any, TypeVar
 
-    from lookahead.core.messages import Request
     from lookahead.script.replay.position import Scope
     from lookahead.script.replay.steps import Steps
 
@@ -41,7 +39,10 @@ class Heir:
         self.keys = frozenset(self._heading.keys)
         self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
-        self._items = [_addressed(Item(*fields)) for fields in steps.facts.all(facts.RETRY_ITEM)]
+        # Those that this retry has yet to come to. A new name beside one may be that file again, as with a time in it.
+        self._awaited = {path for path in self._written if not is_within(path, self._removed)}
+        self._items = [_addressed(inheritance.read_item(fields)) for fields in steps.facts.all(facts.RETRY_ITEM)]
+        self._knows_files = all(item.name for item in self._items)  # Or else the earlier record may lack some.
         self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
@@ -86,10 +87,10 @@ class Heir:
         value: bytes | None = self._take(step, LOOKUP, fences_of(step.key)[0])
         return value
 
-    def response_to(self, visit: Visit, request: Request) -> Part | None:
+    def response_to(self, visit: Visit) -> Part | None:
         """The response that a request inherits, if it does."""
         step, scope = _addressed(visit.step), visit.scope
-        if step.write and inheritance.is_model_call(step.shown) and self._asks_model(step, request):
+        if (step.number, MODEL) in self._choices:
             found = self._take(step, MODEL, step.asked)
         elif step.write:
             found = self.before_effect(Visit(visit.steps, scope, step), can_replay=True)
@@ -108,6 +109,7 @@ class Heir:
         number = self._first(EFFECT, step.name, step.asked)
         if can_replay and number >= 0 and (outcome := self._items[number].outcome):
             can_replay = isinstance(values.decode(outcome[0])[1], list | tuple)  # A `Popen` ends with its process id.
+            can_replay &= all(_is_here(*left) for left in outcome[3:])
         found = self.before_effect(visit, can_replay)
         return found and (End(step.number, trail.SKIP, [Leg(values.RETURNED, found[0])]), found[1])
 
@@ -118,13 +120,14 @@ class Heir:
             choice = self._choices.get((step.number, EFFECT)) or self._choose(self._judge(step, scope, can_replay))
         if choice.what == HELD and (step.number, inheritance.FREED) not in self._choices:
             if not (settled := steps.settled.get(trail.name_of(step))):
-                Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice))
+                Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice, step))
             self._choose(Choice(step.number, inheritance.FREED, NEW, -1, -1 if settled.done else choice.excuses))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
         """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
-        if short not in self._written or flags & os.O_EXCL:
+        self._awaited.discard(short)
+        if (self._knows_files and short not in self._written) or flags & os.O_EXCL:
             return True
         found = raw.status(path)
         if found and stat.S_ISFIFO(found.st_mode):
@@ -132,13 +135,19 @@ class Heir:
         if flags & os.O_TRUNC or path.startswith(("/dev/", "/proc/")):
             return True
         # One that is empty or gone may have been drained by its reader, unless the earlier run itself removed it.
-        if not (found and found.st_size) and (short not in self._filled or is_within(short, self._removed)):
+        was_filled = short in self._filled and not is_within(short, self._removed)
+        if not (was_filled or (found and (found.st_size or not self._knows_files))):
             return True
         return self._ask(short, "write to", can_skip=flags & (os.O_APPEND | os.O_ACCMODE) == os.O_APPEND | os.O_WRONLY)
 
     def before_change(self, recorder: Any, short: str, verb: str) -> None:
         """Park before a change to a file that would not leave it as the earlier run did."""
-        if verb == "commit to":
+        self._awaited.discard(short)
+        if verb in ("make", "replace", "mkdir", "link") and short not in self._written:
+            self._before_new_name(recorder, short)
+        if not self._knows_files:
+            is_repeat = verb != "write to"  # That has been asked about as the file was opened.
+        elif verb == "commit to":
             is_repeat = short in self._written
         elif short in recorder.earlier.left:  # An earlier attempt of this retry has written it.
             return
@@ -153,6 +162,12 @@ class Heir:
         if is_repeat:
             self._ask(short, verb, can_skip=False)
 
+    def _before_new_name(self, recorder: Any, short: str) -> None:
+        folder = os.path.dirname(short)
+        beside = (path for path in self._awaited if os.path.dirname(path) == folder)
+        if not raw.status(recorder.full(short)) and any(path not in recorder.earlier.left for path in beside):
+            self._ask(f"{folder or '.'}/", f"add {os.path.basename(short)} to", can_skip=False)
+
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
         """One settlement holds for all that the run does to a file. Returns whether to go ahead."""
         key = f"{'effect' if can_skip else 'retry'}.file.{digest(os.fsencode(short))[:16]}"
@@ -160,26 +175,17 @@ class Heir:
         if settled and (can_skip or not settled.done):
             return not settled.done
         if not self._heading.may_repeat:
-            reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} has changed already. "
+            reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} "
+            reason += "has changed already. " if self._knows_files else "may have changed already. "
             reason += "Settled as done, all its appends to that file are left out. " * can_skip
             self._steps.park(f"{reason}{_ALL}.", origin.line(), key)
         return True
-
-    def _asks_model(self, step: Step, request: Request) -> bool:
-        """Whether a request on a model's route is a model call. If the earlier run made it, its answer has told."""
-        with self._steps.journal.lock:
-            if (step.number, EFFECT) in self._choices:
-                return False
-            if (step.number, MODEL) in self._choices or self._first(MODEL, step.name, step.asked) >= 0:
-                return True
-            was_effect = any(number in self._owed for number in self._left.get((EFFECT, step.name, step.asked), ()))
-        return has_prompt(request) and not was_effect
 
     def _take(self, step: Step, role: str, asked: str) -> Any:
         """The outcome of the next equal item, for a step that never parks."""
         with self._steps.journal.lock:
             if (choice := self._choices.get((step.number, role))) is None:
-                number = self._first(role, step.name, asked) if self._agrees or role == MODEL else -1
+                number = self._first(role, step.name, asked) if self._agrees else -1
                 number = self._lookup(step.name, asked) if role == LOOKUP else number
                 choice = self._choose(Choice(step.number, role, NEW if number < 0 else TAKEN, number))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
@@ -208,7 +214,7 @@ class Heir:
         what = HELD if self._owed or alike or is_same_call else NEW
         return Choice(step.number, EFFECT, what, -1, min(alike, default=-1))
 
-    def _why_held(self, choice: Choice) -> str:
+    def _why_held(self, choice: Choice, step: Step) -> str:
         earlier = self._heading.earlier
         if choice.item >= 0 and self._items[choice.item].outcome is None:
             why = f"Run {earlier} has begun the same, and its outcome was an error or cannot be replayed"
@@ -218,6 +224,8 @@ class Heir:
             other = self._items[choice.excuses] if choice.excuses >= 0 else next(iter(self._owed.values()), None)
             shown = f", such as {other.shown}" if other else ""
             why = f"This retry differs from run {earlier}, and may be about to repeat a side effect of that run{shown}"
+        if inheritance.is_model_call(step.shown):
+            why += ". A model call that changes nothing never parks if its run was started with `--prefetch models`"
         return f"has not been made. {why}. {_ALL}"
 
     def _first(self, role: str, name: str, asked: str) -> int:
@@ -246,6 +254,12 @@ class Heir:
             self._suspects.pop(choice.excuses, None)
         elif choice.role == inheritance.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
             self._suspects[choice.excuses] = self._items[choice.excuses]
+
+
+def _is_here(paths: list[str], boots: list[bytes]) -> bool:
+    """Whether this attempt has the files that the earlier run's commands left, as it does not in a new sandbox."""
+    is_same_boot = all(proc.table().startswith(boot.strip()) for boot in boots)
+    return not paths or (is_same_boot and all(raw.status(path, follow=False) for path in paths))
 
 
 def _addressed(one: T) -> T:

@@ -19,6 +19,10 @@ from lookahead.store.cluster_batches import shown_outcome
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
+_REPORT_AGAIN = """
+    WITH going AS (DELETE FROM batches_going_on RETURNING name)
+    UPDATE batches SET reported_turn = turn - 1 WHERE name IN (SELECT name FROM going) AND reported_turn = turn
+"""
 _REPORT_BATCHES = """
     UPDATE batches SET reported_turn = turn WHERE callback IS NOT NULL AND reported_turn < turn AND ended IS NOT NULL
         AND NOT EXISTS (SELECT FROM batch_rows WHERE batch = name AND state IN ('queued', 'running', 'ended'))
@@ -45,6 +49,7 @@ class Callbacks:
 
     async def report_batches(self) -> None:
         """Add a callback for each batch whose last run has ended."""
+        await self._lane.run(_REPORT_AGAIN, barrier=False)
         await self._lane.run(_REPORT_BATCHES, barrier=False)
 
     async def take(self, most: int, seconds: float) -> list[Report]:

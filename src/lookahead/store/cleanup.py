@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from lookahead.store.postgres import TURN, PostgresStore
 from lookahead.store.primary import Lane
@@ -45,20 +45,31 @@ def _deleting(choice: str) -> str:
 
 
 class Cleanup:
-    def __init__(self, store: PostgresStore, busy: Callable[[], Collection[str]]) -> None:
-        """`busy` gives the stopped runs for which some gateway may still save an outcome."""
+    def __init__(
+        self,
+        store: PostgresStore,
+        busy: Callable[[], Collection[str]],
+        lingering: Callable[[Sequence[str]], Awaitable[Collection[str]]] | None = None,
+    ) -> None:
+        """`busy` gives the stopped runs for which some gateway may still save an outcome.
+
+        `lingering` picks those whose scripts may be alive. By default, that goes by the record alone.
+        """
         self._store, self._lane, self._busy = store, Lane(store.primary, 2), busy
+        self._lingering = lingering or store.unheard
 
     async def delete(self, run: str, turn: str | None = None) -> None:
         """Does nothing to a run that is active, still stopping, or no longer in this turn."""
         choice = f"id = %(run)s AND {TURN} = coalesce(%(turn)s, {TURN})"
-        await self._lane.run(_deleting(choice), {"run": run, "turn": turn, "busy": list(self._busy())})
+        busy = [*await self._lingering([run]), *self._busy()]
+        await self._lane.run(_deleting(choice), {"run": run, "turn": turn, "busy": busy})
         await self.delete_folders()
 
     async def delete_of_batch(self, batch: str, runs: Sequence[str]) -> None:
         """Delete those of these runs that are the batch's, and are neither active nor still stopping."""
+        busy = [*await self._lingering(runs), *self._busy()]
         began, choice = time.monotonic(), "id = ANY (%(runs)b) AND batch = %(batch)s"
-        await self._lane.run(_deleting(choice), {"runs": list(runs), "batch": batch, "busy": list(self._busy())})
+        await self._lane.run(_deleting(choice), {"runs": list(runs), "batch": batch, "busy": busy})
         await asyncio.sleep(_REST * (time.monotonic() - began))
 
     async def delete_folders(self) -> None:
@@ -87,14 +98,17 @@ class Cleanup:
             if dry:
                 [(counts[state],)] = await self._lane.run(f"SELECT count(*) FROM runs WHERE {chosen}", values)
                 continue
+            lingering: Collection[str] = ()
             if state != "finished":
                 await asyncio.sleep(STOPPING_SECONDS - seconds)
+                found = await self._lane.run(f"SELECT id FROM runs WHERE {chosen}", values, barrier=False)
+                lingering = await self._lingering([run for (run,) in found])
             page = f"{chosen} AND submitted >= %(start)s::timestamptz ORDER BY submitted LIMIT {_PAGE}"
             start = "-infinity"
             while start:
                 began = time.monotonic()
                 [(count, start)] = await self._lane.run(
-                    _deleting(page), values | {"start": start, "busy": list(self._busy())}
+                    _deleting(page), values | {"start": start, "busy": [*lingering, *self._busy()]}
                 )
                 counts[state] += count
                 await asyncio.sleep(_REST * (time.monotonic() - began))

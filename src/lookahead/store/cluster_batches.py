@@ -247,8 +247,10 @@ class ClusterBatches:
         values = {f"{column}s": [run[column] for run in runs] for column in ("run", "title", "job", "env")}
         values |= {"numbers": [number for number, _ in waiting], "texts": [" ".join(run["words"]) for run in runs]}
         made = await self._feeding.run(
-            "SELECT * FROM start_rows(%(ticket)b, %(name)s, %(priority)s, %(program)s, %(numbers)b::int[], "
-            "%(runs)b::text[], %(titles)b::bytea[], %(jobs)b::bytea[], %(envs)b::bytea[], %(texts)b::text[])",
+            # A job from an earlier turn may have the code that a retry has replaced.
+            f"SELECT made.* FROM (SELECT name FROM batches WHERE {_OWN} AND turn = %(turn)s FOR NO KEY UPDATE) own, "
+            "start_rows(%(ticket)b, own.name, %(priority)s, %(program)s, %(numbers)b::int[], %(runs)b::text[], "
+            "%(titles)b::bytea[], %(jobs)b::bytea[], %(envs)b::bytea[], %(texts)b::text[]) made",
             _named(batch) | values | {"priority": job.priority, "program": job.program},
             barrier=False,
         )
@@ -336,6 +338,14 @@ class ClusterBatches:
             _named(batch),
         )
         return bool(found)
+
+    async def runs_in(self, batch: BatchStatus, *states: str) -> list[str]:
+        found = await self._lane.run(
+            "SELECT run FROM batch_rows WHERE batch = %s AND state = ANY (%s) AND run IS NOT NULL",
+            [batch.name, list(states)],
+            barrier=False,
+        )
+        return [run for (run,) in found]
 
     async def runs_after(self, batch: BatchStatus, number: int, most: int) -> list[tuple[int, str]]:
         """The number and run of the next rows that have one."""

@@ -159,9 +159,19 @@ class BatchFile:
                 run = retry or batches.run_id(self.plan.name, number)
                 yield StoredRow(number, outcome, Input(*self._open(data)), error and self._open(error), run)
 
-    def replace_run(self, number: int, run: str) -> None:
-        """Give a row a retry as its run, which waits for the batch to be resumed."""
-        self._db.execute("UPDATE rows SET outcome = 'waiting', error = NULL, run = ? WHERE number = ?", (run, number))
+    def runs(self, outcomes: Collection[str]) -> list[tuple[str, str]]:
+        """The run and the outcome of each row that has one of these."""
+        found = self._db.execute(f"SELECT number, run, outcome FROM rows WHERE {_among(outcomes)}", (*outcomes,))
+        return [(retry or batches.run_id(self.plan.name, number), outcome) for number, retry, outcome in found]
+
+    def replace_run(self, number: int, earlier: Collection[str], run: str, outcome: str) -> None:
+        """Give a row a retry as its run, if its present run is among those that the retry follows."""
+        present = self._db.execute("SELECT run FROM rows WHERE number = ?", (number,)).fetchone()[0]
+        if present is None or present in earlier:
+            self._db.execute(
+                "UPDATE rows SET outcome = ?, error = NULL, run = ? WHERE number = ? AND run IS ?",
+                (outcome, run, number, present),
+            )
 
     def set_outcome(self, number: int, outcome: str, error: str | None = None) -> None:
         sealed = error and self._vault.close(pack(error))

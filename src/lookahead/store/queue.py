@@ -222,6 +222,15 @@ class Queue:
         for (base,) in made:
             self.on_submitted(run, base)
 
+    async def skip_first_attempt(self, run: Run) -> int:
+        """Let a stopped run that was never claimed have a record, which no first attempt reads. Returns its epoch."""
+        await self._submits.run(
+            "UPDATE runs SET epoch = epoch + 1, owners = owners || ''::text "
+            f"WHERE id = %(run)s AND epoch = base AND state NOT IN ('queued', 'running') AND {_IN_TURN}",
+            {"run": run.id, "turn": run.turn},
+        )
+        return run.base + 1
+
     async def env(self, run: str) -> dict[str, str] | None:
         found = await self._lane.run("SELECT env FROM runs WHERE id = %s", [run], barrier=False)
         return self._unseal(run, found[0][0]) if found else None
@@ -366,17 +375,8 @@ class Queue:
         Those that were submitted or resumed after it was `asked`, by the store's clock, are left alone. A time that is
         still to come is from before a failover, by a clock that was ahead.
         """
-        found = await self._submits.run(
-            "SELECT id, title FROM runs WHERE state = ANY (%(states)s) AND submitter = coalesce(%(name)s, submitter) "
-            f"AND {is_of(team)} "
-            "ORDER BY state = 'running', submitted",  # Otherwise queued runs would start in the room that is made.
-            {"states": (states := [each for each in _STOPPABLE if state in (None, each)]), "name": submitter},
-            barrier=False,
-        )
-        chosen, cancelled = (
-            [run for run, title in found if script in (None, os.path.basename(self._cipher.title(run, title)[0]))],
-            [],
-        )
+        states = [each for each in _STOPPABLE if state in (None, each)]
+        chosen, cancelled = await self.matching(states, submitter, script, team), []
         for start in range(0, len(chosen), _CANCEL_PAGE):
             cancelled += await self._submits.run(
                 f"""
@@ -390,6 +390,18 @@ class Queue:
                 [chosen[start : start + _CANCEL_PAGE], states, asked],
             )
         return [run for run, _ in cancelled]
+
+    async def matching(
+        self, states: list[str], submitter: str | None, script: str | None, team: str | None
+    ) -> list[str]:
+        """The running ones come last, or else queued runs would start in the room that cancelling them makes."""
+        found = await self._submits.run(
+            "SELECT id, title FROM runs WHERE state = ANY (%(states)s) AND submitter = coalesce(%(name)s, submitter) "
+            f"AND {is_of(team)} ORDER BY state = 'running', submitted",
+            {"states": states, "name": submitter},
+            barrier=False,
+        )
+        return [run for run, title in found if script in (None, os.path.basename(self._cipher.title(run, title)[0]))]
 
     async def reopen(
         self,

@@ -136,6 +136,8 @@ class SqliteStore:
         durable = any(row.kind == Kind.INTENT for batch in batches for row in batch.rows)
         if durable and self._trail is None:
             self._sync_folder()
+        if any(batch.ending for batch in batches):
+            self._sync_logs()
         with self._transaction(durable):
             run = _run(self._db)
             assert run, "an attempt writes only after `begin`"
@@ -171,6 +173,13 @@ class SqliteStore:
         if self._trail is not None:
             os.close(self._trail)
             self._trail = None
+
+    def _sync_logs(self) -> None:
+        """A run that has finished is not replayed, so its end must not reach the disk before its output does."""
+        with contextlib.suppress(OSError):
+            for name in filter(lambda name: name.endswith(".log"), os.listdir(self._folder)):
+                with open(os.path.join(self._folder, name), "rb", buffering=0) as log:
+                    os.fsync(log.fileno())
 
     def _describe(self, run: Run) -> None:
         self._db.execute("INSERT OR REPLACE INTO run (rowid, info) VALUES (1, ?)", (self._vault.close(pack(run)),))

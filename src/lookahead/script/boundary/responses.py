@@ -190,7 +190,7 @@ class Response:
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
         parts, step = self._parts, self._step
-        part = parts.heir and parts.heir.response_to(self._visit, self._request)
+        part = parts.heir and parts.heir.response_to(self._visit)
         if part and step.write:
             self._end_unsent()
         part = part or parts.alone.fetched.pop(step.key, None) or self._settled()

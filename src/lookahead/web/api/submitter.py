@@ -10,7 +10,7 @@ import os
 import pickle
 import shutil
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -61,7 +61,8 @@ def _submit_batch(client: Client, asked: shapes.NewBatch, upload: Upload) -> obj
         with open(each, "wb") as file:
             file.write(upload.each[1])
     name = client.submit_batch(
-        script if asked.project is None else client.pack(script, asked.args, asked.project),
+        script,
+        project=asked.project,
         each=each,
         name=asked.name,
         format=asked.format,
@@ -78,11 +79,11 @@ def _retry_run(client: Client, asked: shapes.Retry, upload: Upload) -> object:
 
 
 def _retry_batch(client: Client, asked: shapes.Retry, upload: Upload) -> object:
-    code = _edited_code(client, asked, upload, client.batch(upload.subject).args)
+    code = _edited_code(client, asked, upload, client.batch_args(upload.subject))
     return describe_batch(client.retry_batch(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects))
 
 
-def _edited_code(client: Client, asked: shapes.Code, upload: Upload, args: tuple[str, ...]) -> Shipment | None:
+def _edited_code(client: Client, asked: shapes.Code, upload: Upload, args: Sequence[str]) -> Shipment | None:
     has_code = asked.script or asked.files or asked.archive or upload.files or upload.archive
     return client.pack(_script(asked, upload), args, asked.project) if has_code else None
 

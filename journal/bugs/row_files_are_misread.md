@@ -1,0 +1,8 @@
+# Tables of rows were misread
+
+- **Found by:** A model that tested batches and projects
+- **How it showed:** Rows were split wrongly, joined, or lost a column.
+- **Cause:** The delimiter was chosen by counting in the first line, and quotes applied to tabs as to commas.
+- **Fix:** `client/tables.py` tries each reading on the rows, and refuses a table that fits two.
+- **Test:** `tests/client/test_rows.py`: test_a_table_is_split_as_its_rows_show, test_a_table_that_could_be_misread_is_refused.
+- **Cost:** A table in doubt is parsed up to three more times.

@@ -1,0 +1,18 @@
+# A retry proves, or parks
+
+Ten bugs of `retry`, `cancel` and `delete` had three causes. Each got one rule. The options were weighed on paper, and only the last of each was built.
+
+| Cause | Rule | Rejected |
+|---|---|---|
+| A retry guessed from a route, a prompt, a method or a caller's name that a step was harmless. | Whatever is not marked is a side effect. | Recording the dialect's verdict with each step. That is one more list of names, and old records lack it. |
+| A retry was tied to an id and to Python files. | It has the earlier run's seed, and is named by all that it ships. | Taking the next free id on a mismatch. The chain `-retry1`, `-retry2` would no longer say which run follows which. |
+| Each command had its own idea of whether a run could still act. | `gateway/actors.py` answers for all, about every script that a run has had. | Handing the earlier run's places on to its retry. Refusing the retry needs no new stored state, and also holds for `--repeat-effects`. |
+
+A refusal needs a way out, since a machine can be gone for good. `cancel --force` is that, as `settle --force` already was.
+
+Items that 86da5a3f stored for unmarked model calls are read as side effects, so an equal request is still replayed.
+
+## What failed
+
+- Letting each of a script's strings ask for the project broke a script that is submitted from its own folder and opens a file there. The working folder now decides that case.
+- Dropping the exemption for `logging` changed nothing at first, since the record also files a log's opening as a chore.

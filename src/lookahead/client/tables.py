@@ -1,0 +1,90 @@
+"""Finds out how a table is written: by which delimiter, and whether quotes enclose its fields or are only text.
+
+Each way that splits the header is tried on the rows. The one that gives every row the header's width is taken.
+"""
+
+from __future__ import annotations
+
+import csv
+import itertools
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from lookahead.core.errors import UsageError
+from lookahead.core.job import MAX_ARGUMENTS
+
+_HINT = re.compile(r'sep=([^"\r\n])\s*')  # A first line for Excel.
+_NO_DELIMITER = "\0"  # No line has it.
+
+
+class Reading(NamedTuple):
+    delimiter: str
+    has_quotes: bool = True
+    is_spaced: bool = False  # A space follows each delimiter.
+
+    def records(self, lines: Iterable[str]) -> Iterator[list[str]]:
+        """Those that are not blank, from the header on."""
+        csv.field_size_limit(max(csv.field_size_limit(), MAX_ARGUMENTS))
+        reader = csv.reader(
+            itertools.dropwhile(lambda line: not line.strip() or _HINT.fullmatch(line), lines),
+            delimiter=self.delimiter,
+            quoting=csv.QUOTE_MINIMAL if self.has_quotes else csv.QUOTE_NONE,
+            skipinitialspace=self.is_spaced,
+            strict=True,
+        )
+        return (cells for cells in reader if "".join(cells).strip())
+
+    def header(self, lines: Sequence[str]) -> list[str]:
+        try:
+            return next(self.records(lines), [])
+        except csv.Error:
+            return []
+
+    def count(self, lines: Sequence[str]) -> int:
+        """The number of records, or 0 unless all have one width."""
+        try:
+            widths = list(map(len, self.records(lines)))
+        except csv.Error:
+            return 0
+        return len(widths) if len({*widths}) == 1 else 0
+
+
+def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Reading:
+    """`is_named` says that an argument names a column, so a title cannot pass for the header of a single one."""
+    hint = _HINT.fullmatch(next(filter(str.strip, lines), ""))
+    tried = [_with_spacing(Reading(one), lines) for one in (hint[1] if hint else "\t,;")]
+    wide = [one for one in tried if len(one.header(lines)) > 1 and not (is_tsv and one.is_spaced and one != tried[0])]
+    if hint or (tried[0] in wide and not any(cell.endswith((",", ";")) for cell in tried[0].header(lines))):
+        chosen = tried[0]  # A column's name may hold commas, but never a tab.
+    elif wide:
+        chosen = _among(wide, lines, name)
+    elif is_tsv or is_named:
+        chosen = Reading("\t" if is_tsv else _NO_DELIMITER)
+    else:  # A row that any delimiter splits is refused, since it may be the true header.
+        chosen = next((one for one in tried if not one.count(lines)), tried[1])
+    if chosen.delimiter == "\t" and any('"' in line for line in lines):
+        plain, quoted = chosen._replace(has_quotes=False), chosen.count(lines)
+        if plain.count(lines) > quoted and (wide or not quoted) and (wide or is_tsv):
+            return plain
+    return chosen
+
+
+def _with_spacing(reading: Reading, lines: Sequence[str]) -> Reading:
+    _, *later = reading.header(lines) or [""]
+    return reading._replace(is_spaced=bool(later) and all(cell.startswith(" ") for cell in later))
+
+
+def _among(wide: Sequence[Reading], lines: Sequence[str], name: str) -> Reading:
+    """Choose between the delimiters that split the header. One that a space always follows may be punctuation."""
+    wide = [one for one in wide if one.delimiter != "\t"] or wide
+    fitting = [one for one in wide if one.count(lines)] if wide[1:] else wide
+    if not fitting:
+        return max(wide, key=lambda one: len(one.header(lines)))
+    first, *others = [one for one in fitting if not one.is_spaced] or fitting
+    if others:
+        raise UsageError(
+            f"nothing was started, since {name} can be split at {first.delimiter!r} or at {others[0].delimiter!r}: "
+            f"say which in a first line, such as sep={others[0].delimiter}"
+        )
+    return first
