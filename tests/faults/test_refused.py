@@ -37,7 +37,7 @@ def test_it_parks_and_is_sent_again_once_settled(place):
 
 
 AFTER_GUESSES = """
-import sqlite3
+import asyncio, sqlite3
 
 bound = httpx.HTTPTransport(local_address="127.0.0.1")
 own = httpx.Client(transport=bound, base_url=http.base_url, headers=http.headers)
@@ -49,14 +49,18 @@ def search(query):
 def pay(client=http):
     return client.post("/tools/notify", json={"text": "pay"}).status_code
 
-def insist(client=http):
-    return [pay(client) for _ in range(3)][-1]
+def vote():
+    return [pay() for _ in range(2)].count(200) * 100
 
-def with_sdk():
+ORDER = {"model": "sim", "store": True, "messages": [{"role": "user", "content": "pay"}]}
+
+def with_sdk(**options):
     import openai
-    messages = [{"role": "user", "content": "pay"}]
-    completions = openai.OpenAI().chat.completions.with_raw_response
-    return completions.create(model="sim", store=True, messages=messages).status_code
+    return openai.OpenAI(**options).chat.completions.with_raw_response.create(**ORDER).status_code
+
+async def with_async_sdk():
+    import openai
+    return (await openai.AsyncOpenAI().chat.completions.with_raw_response.create(**ORDER)).status_code
 
 def store(status):
     database.execute("insert into results values (?)", [status])
@@ -86,8 +90,8 @@ def payments(place):
     return sum("pay" in str(call["args"]) for call in place.calls())
 
 
-@pytest.mark.parametrize("call", ["insist()", "insist(own)", "tool(insist)()", "with_sdk()"])
-def test_a_script_that_retries_it_goes_on(place, call):
+@pytest.mark.parametrize("call", ["with_sdk(http_client=own)", "tool(with_sdk)()", "asyncio.run(with_async_sdk())"])
+def test_a_client_that_retries_it_goes_on(place, call):
     start_refused(place, f"print({call})", times=2)
     assert (place.finish(), payments(place)) == ("200\n", 3)
 
@@ -108,6 +112,13 @@ def test_a_script_that_acts_on_the_refusal_parks_before_that_shows(place, line):
     assert place.finish(PARKED) == "" and "early calls may have used up its limit" in place.stderr
     settled = place.cli("settle", "--not-done", "--wait")
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 2), settled.stderr
+
+
+def test_the_next_turn_of_a_loop_is_not_taken_for_a_retry(place):
+    start_refused(place, "print(vote())")
+    assert (place.finish(PARKED), payments(place)) == ("", 1)
+    settled = place.cli("settle", "--not-done", "--wait")
+    assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 3), settled.stderr
 
 
 def test_a_cluster_does_not_take_the_saved_refusal_for_a_late_outcome(clustered):

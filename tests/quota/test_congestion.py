@@ -64,7 +64,7 @@ def test_scattered_failures_are_no_refusal_but_several_in_a_row_are():
 def test_another_gateways_refusal_stops_guesses_here_once():
     congestion = Congestion()
     congestion.hear("a", {"b": Signal(alarms=1, pause=3, shrank=True, guessed=True)}, 0)
-    assert not fill(congestion, 2.9) and congestion.has_guessed(2.9)
+    assert not fill(congestion, 2.9) and congestion.footprint.has_guessed(2.9)
     congestion.hear("a", {"b": Signal(alarms=1)}, 3)
     assert len(fill(congestion, 3)) == 2 and congestion.phase is Phase.RETURNING
 

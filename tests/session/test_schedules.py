@@ -20,10 +20,10 @@ class Server:
 
     def __init__(self, rng, limit):
         self.rng, self.limit, self.busy, self.tries, self.sent = rng, limit, 0, 0, Counter()
-        self.refused_effects = set()  # Only these may park a run, since guesses may be the cause.
+        self.failed_effects = set()  # Only these may park a run, since guesses may be the cause.
 
     async def send(self, key, request, *, effect=False, **_):
-        rng = self.rng
+        rng, run = self.rng, request.headers[0][1].removeprefix("Bearer ")
         self.sent[request.headers[0], key] += 1
         self.tries += 1
         name, roll, pieces = f"{key}#{self.tries}".encode(), rng.random(), rng.choice([1, 1, 4])
@@ -37,10 +37,12 @@ class Server:
                 if seconds > request.read_timeout or (roll < 0.05 and number == pieces - 1):
                     kind = "read_timeout" if roll > 0.5 else "disconnected"
                     last = Part(key, number, b"", True, None, Failure(kind, ""))
+                    if effect and not number:
+                        self.failed_effects.add((run, key))
                     break
                 head = None if number else Head(rng.choice([429, 503]) if roll < 0.15 else 200, "", ())
-                if effect and head and head.status == 429:
-                    self.refused_effects.add((request.headers[0][1].removeprefix("Bearer "), key))
+                if effect and head and head.status != 200:
+                    self.failed_effects.add((run, key))
                 last = Part(key, number, name, number == pieces - 1, head)
                 if not last.last:
                     yield last
@@ -74,7 +76,7 @@ async def live(hub, run, rng):
                 await asyncio.sleep(0.02)
                 check_invariants(script.session)
             if any(type(message) is Park for message in script.heard):
-                assert (run, key) in hub.upstream.refused_effects and not hub.store.record(run).parts.get(key)
+                assert (run, key) in hub.upstream.failed_effects and not hub.store.record(run).parts.get(key)
                 keys.remove(key)  # As an operator who settles it.
                 break
             seen = script.arrived[key][: script.kept.get(key, -1) + 1]

@@ -35,6 +35,9 @@ _REASON = re.compile(rb'eason"\s*:\s*"([^"]+)"')  # It begins with plain letters
 _WHY_INCOMPLETE = re.compile(rb'"incomplete_details"\s*:\s*\{\s*"reason"\s*:\s*"([^"]+)"')
 _ANSWER_FIELDS = "candidates", "choices", "content", "data", "output"
 _STATUS_FIELDS = "code", "status", "status_code", "statusCode"
+_ERROR_STATUS = re.compile(r"(?i)429|50[0-4]|529|error|fail|over_\w*limit")
+_ERROR_NAME = re.compile(r"(?i)(is_?|has_?)?err(or|no|code|$)")
+_WRAPPERS = "meta", "response", "result"
 _REMARKS = words("code detail details id message msg object reason request_id requestId status status_code type")
 _NO_REASON = re.compile(rb'"(?:finish_reason"\s*:\s*null|done"\s*:\s*false)')
 _LAST_EVENT = re.compile(
@@ -104,17 +107,23 @@ def is_complaint(body: bytes, is_model: bool) -> bool:
 
     `is_model` says that it came from a known route of a model, where an empty answer or a bare remark is an error too.
     """
-    fields = _object_in(body)
-    if fields.get("ok") is False or fields.get("success") is False or fields.get("status") == "error":
+    document = _parsed(body)
+    items = list(objects(document if isinstance(document, list) else [document]))  # A batch has an answer for each.
+    if any(map(_reports_error, [*items, *objects([item.get(name) for item in items for name in _WRAPPERS])])):
         return True
-    if fields.get("error") or fields.get("errors") or cause_of(fields) is Cause.RATE:
-        return True
-    if any(re.fullmatch(r"429|50[0-4]|529", str(fields[name])) for name in _STATUS_FIELDS if name in fields):
-        return True
+    fields = document if isinstance(document, dict) else {}
     if not (is_model and fields):
         return False
     answers = [fields[name] for name in _ANSWER_FIELDS if name in fields]
     return not any(answers) if answers else fields.keys() <= _REMARKS
+
+
+def _reports_error(fields: dict[str, Any]) -> bool:
+    if fields.get("ok") is False or fields.get("success") is False or cause_of(fields) is Cause.RATE:
+        return True
+    if any(value and value != "0" for name, value in fields.items() if _ERROR_NAME.match(name)):
+        return True
+    return any(_ERROR_STATUS.fullmatch(str(fields[name])) for name in _STATUS_FIELDS if name in fields)
 
 
 def _status_of(event: bytes) -> str:
@@ -125,8 +134,11 @@ def _status_of(event: bytes) -> str:
 
 
 def _object_in(text: bytes) -> dict[str, Any]:
+    return fields if isinstance(fields := _parsed(text), dict) else {}
+
+
+def _parsed(text: bytes) -> object:
     try:
-        fields = json.loads(text)
+        return json.loads(text)
     except (ValueError, RecursionError):
-        return {}
-    return fields if isinstance(fields, dict) else {}
+        return None

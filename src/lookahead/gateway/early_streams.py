@@ -24,7 +24,7 @@ def withheld_until(flight: Flight, needed_at: float) -> float:
     congestion, until = flight.gate.quota.congestion, 0.0
     if flight.began_early:
         until = needed_at + min(needed_at - flight.started, max(flight.seconds_to_first_data, _MOMENT))
-    if not congestion.has_guessed(flight.gate.now()):
+    if not congestion.footprint.has_guessed(flight.gate.now()):
         return until
     if time.monotonic() - flight.session.stream_failed_at < _WARY_SECONDS:
         return max(until, flight.started + min(2 * congestion.typical, _LONGEST))
@@ -39,14 +39,16 @@ def may_echo_later(flight: Flight, is_model: bool) -> bool:
 
 
 def spoils_stream(flight: Flight) -> str | None:
-    """Why the script must not read on in a stream that guesses may have harmed. Nothing would tell it of the fault."""
+    """Why the script must not read on in a stream that guesses may have harmed."""
     if flight.echoes.are_found:
         return "this stream was started early, and has repeated a tracing id that is not the script's"
     if flight.was_cut_for_load and _was_among_guesses(flight):
         return "early calls were at this stream's provider, which has cut it short for lack of room"
+    if flight.status < 400 and flight.was_among_guesses and flight.blames_guesses():
+        return "early calls were at this stream's provider, and may be why it has failed halfway"
     if not flight.has_odd_ending or awaits_other_endings(flight):
         return None
-    if _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope, flight.began_early):
+    if _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope, _is_suspect(flight)):
         return "early calls were at this stream's provider, and it has stopped short of its ending with no error"
     return None
 
@@ -68,10 +70,15 @@ def awaits_other_endings(flight: Flight) -> bool:
             call.launch_now()
             flight.witness = call.flight
             return True
-    if flight.witness or not flight.began_early:  # A guess with no other to compare it with shows nothing.
+    if flight.witness or not _is_suspect(flight):
         session.ends_streams_well[scope] = False
     return False
 
 
+def _is_suspect(flight: Flight) -> bool:
+    """Whether to take an odd ending for a cut, if its run has no other stream to compare it with."""
+    return flight.began_early or bool(flight.server and flight.server.ends_streams_well)
+
+
 def _was_among_guesses(flight: Flight) -> bool:
-    return not flight.effect and (flight.began_early or flight.was_beside_own_guesses)
+    return flight.began_early or flight.was_among_guesses

@@ -91,6 +91,11 @@ class Gate:
             self._stirred = True
             self._loop.call_soon(self._step, time.thread_time())
 
+    def spread_news(self) -> None:
+        if self.on_news and self._news != self.quota.congestion.news:
+            self._news = self.quota.congestion.news
+            self.on_news()
+
     def _end_wait(self, run: str) -> None:
         seated = self._seating.pop(run, None)
         if seated and not seated.done():
@@ -111,9 +116,7 @@ class Gate:
             self._wake_at(self.quota.wake_at(now))
             self._rate_seconds = self.rate_seconds()
             self._short_of_rate_since = now if self.quota.is_short_of_rate() else None
-        if self.on_news and self._news != self.quota.congestion.news:
-            self._news = self.quota.congestion.news
-            self.on_news()
+        self.spread_news()
         if self._on_wait and self.quota.is_short():
             self._on_wait()
 

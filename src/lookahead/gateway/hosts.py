@@ -34,9 +34,11 @@ class Stamp(NamedTuple):
 
 
 class Host:
-    def __init__(self, may_send: Callable[[], bool]) -> None:
-        self.gate = Gate(Limit(), may_send)
+    def __init__(self, name: str, may_send: Callable[[], bool]) -> None:
+        self.name, self.gate = name, Gate(Limit(), may_send)
+        self.gates = {self.gate}  # With those of the quotas under which it has had guesses.
         self.users = 0
+        self.ends_streams_well = False  # Some run has had a model's whole stream from it.
         self._guesses: dict[Holder, bool] = {}  # Those in flight, and whether each has outlasted its timeout.
         self._answered = self._guesses_ended = self._pauses = 0
         self._ghosts = 0  # Guesses that were hung up on, which the server may still be working through.

@@ -6,6 +6,7 @@ protocols. `F` stands for `flight.Flight`. The classes `Occurrence` and `Session
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
 from lookahead.core.messages import Call, Need, Part, Request
@@ -60,6 +61,8 @@ class FlightOwner(Protocol[F]):
     @property
     def is_paced(self) -> bool: ...
     @property
+    def is_last_try(self) -> bool: ...
+    @property
     def is_unsent(self) -> bool: ...
     @property
     def heard_of_feed(self) -> int: ...
@@ -104,6 +107,7 @@ class FlightSession(Protocol[F]):
     ends_streams_well: dict[Scope, bool]
     stream_failed_at: float
     held_up_at: float
+    on_guess: Callable[[str], None]
 
     @property
     def proposals(self) -> Pausable: ...

@@ -11,7 +11,9 @@ import asyncio
 import math
 import time
 
+from lookahead.gateway.blame import TOGETHER
 from lookahead.gateway.flight import Flight
+from lookahead.gateway.gate import Gate
 from lookahead.gateway.hosts import Host
 from lookahead.gateway.interfaces import Pausable
 from lookahead.gateway.verdicts import Verdict
@@ -24,7 +26,7 @@ _MOST_RESENDS = 12  # Of a needed call that fails without being refused.
 _FIRST_WAIT, _LONGEST_WAIT = 0.1, 4.0  # After a refusal that names no time.
 _PATIENCE = 30.0  # Seconds to wait for any guess to end, unless the script's own timeout is shorter.
 _LATELY = 2.0
-_TOGETHER, _LOOK = 0.1, 0.25  # Requests sent within the first of these reach a server in any order.
+_LOOK = 0.25
 _TRIES_AFTER_503 = 3  # Guesses are stopped for the last of them.
 _SAYS_NOTHING_OF_LOAD = frozenset({302, 303, 404, 410})
 
@@ -36,7 +38,12 @@ async def _outwait_guesses(flight: Flight) -> None:
             guess.owner.preempted()
     until = time.monotonic() + _PATIENCE
     while any(flight.guesses_beside()) and time.monotonic() < until:
-        await asyncio.sleep(_TOGETHER / 4)
+        await asyncio.sleep(TOGETHER / 4)
+
+
+def _gates_at(flight: Flight) -> set[Gate]:
+    """Return all the gates through which guesses come to this try's provider."""
+    return {flight.gate, *(flight.server.gates if flight.server else ())}
 
 
 class Retries:
@@ -79,7 +86,6 @@ class Retries:
             host.timed_out(flight.stamp)
         if flight.began_early:
             return True
-        congestion = flight.gate.quota.congestion
         if verdict is Verdict.REFUSED:
             is_first, self._gives_up_at = not self._gives_up_at, self._gives_up_at or now + LONGEST_PAUSE
             is_in_time = now + (flight.retry_after or 0) <= self._gives_up_at
@@ -87,19 +93,20 @@ class Retries:
         if verdict in (Verdict.FAILED, Verdict.LASTING) or self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:
-            return crowded or host.blame_ghosts() if host else self._blames_guesses_for_timeout(flight)
+            return self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
         was_test = self._resends >= _TRIES_AFTER_503
-        lately = congestion.has_guessed(flight.gate.now(), now - flight.sent_at + _LATELY, are_stopped=was_test)
-        return lately and (
-            self._resends < (_TRIES_AFTER_503 if flight.status == 503 else 1) or congestion.phase is not Phase.CALM
-        )
+        is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in _gates_at(flight))
+        tries = _TRIES_AFTER_503 if flight.status == 503 else 1
+        may_pass = self._resends < tries or is_strained or (flight.status == 503 and flight.blame.is_haunted())
+        return may_pass and flight.blame.had_company(flight, _LATELY, is_fresh=was_test)
 
     def _blames_guesses_for_timeout(self, flight: Flight) -> bool:
-        """Under a declared quota. A provider that answers later calls meanwhile has no queue for guesses to fill."""
-        congestion, now, took = flight.gate.quota.congestion, flight.gate.now(), time.monotonic() - flight.sent_at
-        self._is_queued = congestion.may_queue(now - took + _TOGETHER)
-        is_crowded = congestion.has_guessed(now, within=took)
+        """For guesses under a declared quota, of which its `Host` knows nothing."""
+        if flight.host and len(flight.host.gates) == 1 and not flight.blame.is_shared():
+            return False
+        self._is_queued = flight.blame.may_be_queued()
+        is_crowded = flight.blame.had_company(flight, is_fresh=flight.host is not None)
         return is_crowded and self._resends < (_TRIES_AFTER_503 if self._is_queued else 1)
 
     def next_guess(self, flight: Flight) -> float | None:
@@ -120,12 +127,11 @@ class Retries:
         """Set `not_before` for a needed call that is to go again. Returns anything else that it must wait for."""
         self._obey(flight)
         self._resends += flight.verdict is not Verdict.REFUSED or not self._resends
-        gate = flight.gate
         if self._goes_alone and not self._stopped:
             self._stopped = flight.session.proposals
             self._stopped.pause(1)
             return flight.session.hub.watch(asyncio.create_task(_outwait_guesses(flight)))
-        if flight.verdict is Verdict.TIMED_OUT and flight.host:
+        if flight.verdict is Verdict.TIMED_OUT and flight.host and not self._is_queued:
             if not self._paused:
                 self._paused = flight.host
                 flight.host.pause(1)
@@ -135,12 +141,12 @@ class Retries:
         if flight.verdict is Verdict.REFUSED or (flight.verdict is Verdict.DOUBTFUL and self._resends > 1):
             self._failures += 1
             wait = flight.retry_after or min(_FIRST_WAIT * 2 ** min(self._failures - 1, 8), _LONGEST_WAIT)
-            is_strained = gate.quota.congestion.phase is not Phase.CALM
+            is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in _gates_at(flight))
             is_test = flight.verdict is Verdict.DOUBTFUL and is_strained and self._resends >= _TRIES_AFTER_503
             if is_test:  # A try with no guess before it or beside it shows whether the failure is the call's own.
                 wait = max(wait, _LATELY + _LOOK)
             self.not_before = max(self.not_before, time.monotonic() + min(wait, LONGEST_PAUSE))
-            if self._resends >= _TRIES_AFTER_503 or is_strained:
+            for gate in _gates_at(flight) if self._resends >= _TRIES_AFTER_503 or is_strained else ():
                 gate.quota.congestion.make_way(flight.run, gate.now(), wait, self._failures > 1, flight.scope)
                 if is_test:
                     gate.quota.congestion.keep_clear(min(2 * (time.monotonic() - flight.sent_at) + _LOOK, _PATIENCE))
@@ -165,9 +171,10 @@ class Retries:
         gate, patience = flight.gate, min(flight.timeout or _PATIENCE, _PATIENCE)
         ahead, moved_at = math.inf, gate.now()
         while ahead and gate.now() - moved_at < patience:
-            gate.quota.congestion.make_way(flight.run, gate.now(), _LOOK, ahead == math.inf, flight.scope)
-            gate.stir()
-            if (left := gate.quota.congestion.early + (not flight.ended)) < ahead:
+            for each in _gates_at(flight):
+                each.quota.congestion.make_way(flight.run, gate.now(), _LOOK, ahead == math.inf, flight.scope)
+                each.stir()
+            if (left := flight.blame.guesses_in_flight() + (not flight.ended)) < ahead:
                 ahead, moved_at = left, gate.now()
             await asyncio.sleep(_LOOK if ahead else 0)
 

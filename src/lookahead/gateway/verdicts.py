@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from enum import Enum
 
-from lookahead.core.messages import Part
+from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.errors import Cause
 from lookahead.dialects.reader import Trouble
 
@@ -24,6 +24,13 @@ class Verdict(Enum):
 
 def may_be_load(part: Part) -> bool:
     return part.head is not None and part.head.status in _REFUSED | _DOUBTFUL
+
+
+def is_turned_away(part: Part) -> bool:
+    """Tell whether the first part of an answer shows that the server has not acted on the request."""
+    if part.head:
+        return 400 <= part.head.status < 500 or part.head.status in (503, 529)
+    return part.failure is not None and part.failure.kind in UNSENT
 
 
 def may_be_rate(status: int, cause: Cause) -> bool:
@@ -46,6 +53,6 @@ def judge(part: Part, trouble: Trouble | None, cause: Cause, is_told_to_wait: bo
         return Verdict.DOUBTFUL if part.failure.kind in ("connect", "disconnected") else Verdict.FAILED
     if trouble is Trouble.BUSY:
         return Verdict.REFUSED
-    if trouble or status in _DOUBTFUL:
+    if trouble or status in _DOUBTFUL or (status >= 400 and cause in (Cause.RATE, Cause.BUSY)):
         return Verdict.DOUBTFUL
     return Verdict.FAILED if status >= 500 or status in _PASSING else Verdict.FINE

@@ -31,8 +31,9 @@ from typing import NamedTuple
 
 from lookahead.dialects.hints import Budget
 from lookahead.quota.budgets import Budgets, Spent
+from lookahead.quota.footprint import COMMON_PAUSE, EVERY_KEY, SHORT_PAUSE, Footprint, Summary
+from lookahead.quota.footprint import Scope as Scope
 from lookahead.quota.rates import WINDOW
-from lookahead.quota.surplus import Surplus, is_same_key
 
 LONGEST_PAUSE = 600.0
 _DOUBTS, _NEIGHBOURS = 4, 8  # This many doubtful failures, among so many calls in a row, count as a refusal.
@@ -40,9 +41,7 @@ _MARGIN = 0.1  # Of a limit that has been found.
 _SLOW_STEP, _PROBING_STEP = 4, 2  # In the time of one call.
 _MOST_STRIKES = 4  # Each refusal while guesses return doubles the time of a step, up to this many times.
 _BRIEF_HOLD = 0.25  # Of the time of one call.
-_WORKED = 0.5  # Likewise. A call that fails later than this has had a place at the provider.
-_SHORT_PAUSE = 2.0  # A longer `Retry-After` tells of a limit on a rate, which no hang-up gives back.
-_COMMON_PAUSE = 10.0  # Keys may share an account and its limits, so all guesses sit out a pause of up to this.
+_WORKED = 0.5  # Likewise.
 _NEWS = 0.5  # A pause that grows by this much is worth telling the other gateways.
 _MOST_SCOPES = 16
 _QUIET = 60.0
@@ -55,13 +54,6 @@ class Phase(Enum):
     CALM = "calm"
     STOPPED = "stopped"
     RETURNING = "returning"
-
-
-class Scope(NamedTuple):
-    """Whose limit a call counts against, as far as its request tells. Each is a short hash, or 0 if it is unknown."""
-
-    key: int = 0  # Of the API key, together with the model if it asks one.
-    route: int = 0
 
 
 class Signal(NamedTuple):
@@ -77,15 +69,16 @@ class Signal(NamedTuple):
     refused: tuple[tuple[int, int, float], ...] = ()  # Each `Scope` that has been refused, and its pause.
     quiet: float = 0.0  # If it has `guessed`: the seconds for which it has had no guess in flight.
     surplus: tuple[int, ...] = (0,)  # The keys under which it has guesses in flight, or `Surplus`. 0 stands for any.
+    haunted: bool = False  # As in `Summary`.
+    overdrawn: bool = False  # Its calls may have used more tokens than were set aside for them.
 
 
 _UNKNOWN = Scope()
-_EVERY_KEY = 0
 
 
 def _concerns(call: Scope, refused: Scope, seconds: float) -> bool:
     """A short pause may be the whole server's, and one within a minute a whole key's. A longer one is a route's."""
-    if seconds <= _SHORT_PAUSE + _GRACE:
+    if seconds <= SHORT_PAUSE + _GRACE:
         return True
     if call.key and refused.key and call.key != refused.key:
         return False
@@ -105,7 +98,6 @@ class _Call:
     run: str
     at: float
     guess: bool
-    early: bool  # It was sent as a guess.
     level: int  # Calls in flight, itself included.
     number: int
     spent: Spent
@@ -119,27 +111,25 @@ class Congestion:
         self.is_shared = False  # Other runs may arrive at any time.
         self.typical = 1.0  # Seconds for a call.
         self._calls: dict[Hashable, _Call] = {}
-        self._answers = self._guesses = self._early = 0
+        self._answers = self._guesses = 0
         self._needing: Counter[str] = Counter()
         self._between: OrderedDict[str, float] = OrderedDict()  # Runs between two needed calls, and since when.
         self._exposed: OrderedDict[str, float] = OrderedDict()
         self._budgets, self._numbers = Budgets(), count()
         self._doubts: deque[int] = deque(maxlen=_NEIGHBOURS)
-        self._guessed_at = self._began = self._until = self._hold_until = self._stepped = self._bound_at = -math.inf
+        self._began = self._until = self._hold_until = self._stepped = self._bound_at = -math.inf
         self._changed_at = -math.inf  # When an exposed run's call last ended or began.
         self._proven = 0  # The most calls at once that have been answered since the last refusal.
         self._ceiling = math.inf  # The calls at once that the provider took then, or 0 if that tells nothing.
         self._refused_at = 0  # The calls and seats that we had then.
         self._left = 0  # Calls that it had taken then, and that have ended since.
         self._base = self._extra = self._strikes = self._alarms = 0
-        self._stake = 0.0  # The last `Retry-After`.
         self._is_clearing = False  # A needed call has been refused twice.
         self._refused: dict[Scope, tuple[float, float]] = {}  # When each one's pause ends, and how long it was.
         self._troubled: dict[int, float] = {}  # When each key was last paused, since the provider was calm.
         self._refused_keys: dict[int, float] = {}  # When each was last refused in so many words.
         self._acting_keys: dict[int, float] = {}  # When each last had a side effect.
-        self._surplus = Surplus()
-        self._overtaken = -math.inf  # When the latest call that has been answered was sent.
+        self.footprint = Footprint()
         self._others: Mapping[str, Signal] = {}
         self._heard: dict[str, int] = {}
         self._rank, self._sharers = 0, 1
@@ -150,23 +140,19 @@ class Congestion:
         self, call: Hashable, run: str, now: float, guess: bool, tokens: int, scope: Scope = _UNKNOWN, output: int = 0
     ) -> None:
         level, spent = len(self._calls) + 1, self._budgets.spend(tokens, output, now)
-        self._calls[call] = _Call(run, now, guess, guess, level, next(self._numbers), spent, scope.key)
+        self._calls[call] = _Call(run, now, guess, level, next(self._numbers), spent, scope.key)
         self._guesses += guess
-        self._early += guess
-        if not guess:
+        if guess:
+            self.footprint.sent(call, run, now, scope)
+        else:
             self._seat(run)
 
     def promoted(self, call: Hashable) -> None:
         sent = self._calls[call]
         sent.guess = False
+        self.footprint.promoted(call)
         self._guesses -= 1
         self._seat(sent.run)
-
-    def used(self, run: str, now: float, credit: float, scope: Scope, is_in_flight: bool) -> None:
-        """A run has reached one of its guesses, `credit` seconds sooner than a plain run would have."""
-        if is_in_flight:
-            self._surplus.taken(run, scope.key, now)
-        self._surplus.used(run, scope.key, now + credit)
 
     def will_act(self, now: float, scope: Scope) -> None:
         """A run has come to a side effect, which cannot be sent again if it is refused."""
@@ -187,6 +173,7 @@ class Congestion:
         """A call failed as a healthy server's also do now and then. Returns whether it is a refusal."""
         sent = self._calls[call]
         sent.refused = True
+        self.footprint.refused(call)
         self._doubts.append(place := sent.number)
         if is_refusal := sum(abs(place - other) < _NEIGHBOURS for other in self._doubts) >= _DOUBTS:
             self._back_off(call, now, None, scope)
@@ -201,6 +188,7 @@ class Congestion:
         self._advance(now)
         sent = self._calls[call]
         sent.refused = True
+        self.footprint.refused(call)
         seconds = min(min(1.0, self.typical) if retry_after is None else retry_after, LONGEST_PAUSE)
         if sent.at > self._began:  # Otherwise it was on its way when the last refusal came, and is the same news.
             was_probing = sent.level > self._proven or (0 < self._ceiling <= sent.level)
@@ -231,7 +219,6 @@ class Congestion:
     def ended(self, call: Hashable, now: float, answered: bool) -> None:
         sent = self._calls.pop(call)
         self._guesses -= sent.guess
-        self._early -= sent.early
         if not sent.guess:
             self._needing[sent.run] -= 1
             if not self._needing[sent.run]:
@@ -239,12 +226,9 @@ class Congestion:
                 self._between[sent.run] = now
             self._changed_at = now if sent.run in self._exposed else self._changed_at
         self._left += sent.at <= self._began and not sent.refused
-        if sent.early and (not sent.refused or now - sent.at > _WORKED * self.typical):
-            self._guessed_at = now
-        if sent.guess and not sent.refused:
-            self._surplus.taken(sent.run, sent.key, now)
+        self.footprint.ended(call, now, self.least_work)
         if answered:
-            self._answers, self._overtaken = self._answers + 1, max(self._overtaken, sent.at)
+            self._answers += 1
             self.typical += (max(0.01, now - sent.at) - self.typical) / min(self._answers, 16)
             if sent.at > self._began:
                 self._proven = max(self._proven, sent.level)
@@ -254,6 +238,7 @@ class Congestion:
         """The latest signals of the other gateways, by name."""
         self._advance(now)
         self._others = others
+        self.footprint.hear(Summary(it.quiet, it.surplus, it.haunted) for it in others.values() if it.guessed)
         rivals = [name for name, signal in others.items() if signal.wants]
         self._rank, self._sharers = sum(name < me for name in rivals), len(rivals) + 1
         for name, signal in others.items():
@@ -289,28 +274,12 @@ class Congestion:
         """Tell whether the `phase` holds for calls in this scope. One key's long pause stops no other for long."""
         if scope.key in self._troubled or not scope.key:
             return True
-        since = self._troubled.get(_EVERY_KEY)
+        since = self._troubled.get(EVERY_KEY)
         return since is not None and (self.phase is Phase.RETURNING or now < since + WINDOW)
 
     def _endangers_effects(self, key: int, now: float) -> bool:
         last = min(self._refused_keys.get(key, -math.inf), self._acting_keys.get(key, -math.inf))
         return now < last + LONGEST_PAUSE and not self._budgets.knows(key)
-
-    def had_company(self, run: str, now: float, scope: Scope, took: float, pause: float, are_stopped: bool) -> bool:
-        """Tell whether a guess may have had the place of a call that was refused after `took` seconds.
-
-        With a long `pause` the limit is one key's, and only that key's guesses count, or the run's own.
-        """
-        if pause <= _COMMON_PAUSE:
-            return self.has_guessed(now, took + _SHORT_PAUSE, are_stopped)
-        guesses = (sent for sent in self._calls.values() if sent.guess and not sent.refused)
-        return any(sent.run == run or is_same_key(sent.key, scope.key) for sent in guesses)
-
-    def has_surplus(self, run: str, now: float, scope: Scope, pause: float) -> bool:
-        """Tell whether guesses that have ended may have used up a limit that refuses this run for `pause` seconds."""
-        self._expire(now)
-        keys = (key for signal in self._others.values() if signal.guessed for key in signal.surplus)
-        return any(is_same_key(key, scope.key) for key in keys) or self._surplus.bears_on(run, scope.key, now, pause)
 
     def surplus(self, now: float) -> int:
         """How many guesses in flight to hang up on, in the hope that this frees places for needed calls."""
@@ -325,59 +294,51 @@ class Congestion:
         left = min(self._paused_until(scope, now), self._until) - now
         if left <= 0:
             return 0.0
-        if not (self.had_company(run, now, scope, WINDOW, left, False) or self.has_surplus(run, now, scope, 0.0)):
+        guesses = self.footprint
+        if not (guesses.had_company(run, now, scope, WINDOW, left, False) or guesses.has_surplus(run, now, scope, 0.0)):
             return 0.0
         return max(0.0, min(left, max(self._hold_until - now, credit)))
 
-    def may_queue(self, since: float) -> bool:
-        """Whether a call that was sent then may be in the provider's queue: none that came after it is answered."""
-        return self._overtaken <= since
-
-    def has_guessed(self, now: float, within: float = math.inf, are_stopped: bool = False) -> bool:
-        """Whether any gateway's guesses may still count against the provider's limits.
-
-        Another gateway may have guessed since its last signal, so `within` holds for it only if guesses `are_stopped`.
-        """
-        is_recent = self._early > 0 or now - self._guessed_at < within
-        by_others = any(it.guessed and not (are_stopped and it.quiet >= within) for it in self._others.values())
-        return (is_recent and self._has_own_guesses(now)) or by_others
+    def others_may_be_overdrawn(self) -> bool:
+        return any(signal.overdrawn for signal in self._others.values())
 
     def wake_at(self, now: float) -> float:
         """When the passing of time alone may next admit a guess."""
         self._advance(now)
         times = [self._budgets.next_reset(now)]
         if self.phase is Phase.STOPPED:
-            times += self._until, now + _SHORT_PAUSE  # Guesses under other keys may be waiting too.
+            times += self._until, now + SHORT_PAUSE  # Guesses under other keys may be waiting too.
         else:
             times.append(now + self.typical / 8)  # For a step of the window, or for a run to cease to be exposed.
         return min(times)
 
     def signal(self, now: float, wants: bool) -> Signal:
         self._advance(now)
-        pause, guessed = max(0.0, self._until - now), self._has_own_guesses(now)
+        pause, guesses = max(0.0, self._until - now), self.footprint.summary(now)
         refused = tuple((*scope, until - now) for scope, (until, _) in self._refused.items() if until > now)
-        exposed, quiet = len(self._exposed), now - self._guessed_at if guessed and not self._early else 0.0
-        keys = self._surplus.keys(now) | {sent.key for sent in self._calls.values() if sent.guess}
-        surplus = tuple(keys) if len(keys) <= _MOST_SCOPES else (_EVERY_KEY,)
-        seats = self._seats()
-        return Signal(self._alarms, pause, not self._ceiling, guessed, exposed, wants, seats, refused, quiet, surplus)
+        said = self._alarms, pause, not self._ceiling, bool(guesses), len(self._exposed), wants, self._seats(), refused
+        return Signal(*said, *(guesses or Summary(0.0, ())))
 
     @property
-    def early(self) -> int:
-        """How many of the calls in flight were sent as guesses."""
-        return self._early
+    def least_work(self) -> float:
+        """A call that fails after more seconds than this has had a place at the provider."""
+        return _WORKED * self.typical
+
+    @property
+    def _stake(self) -> float:
+        return self.footprint.stake
 
     @property
     def news(self) -> tuple[int, bool]:
         """When this changes, the other gateways should hear at once."""
-        return self._alarms, self._early > 0 or self._guessed_at > -math.inf
+        return self._alarms, self.footprint.is_marked
 
     def is_idle(self, now: float) -> bool:
         """Whether a new controller would do the same."""
         self._advance(now)
         is_bound = self._budgets.next_reset(now) < math.inf
         is_bound |= any(self._endangers_effects(key, now) for key in self._refused_keys)
-        return self.phase is Phase.CALM and not (self._calls or is_bound or self.has_guessed(now))
+        return self.phase is Phase.CALM and not (self._calls or is_bound or self.footprint.has_guessed(now))
 
     # The window.
 
@@ -390,14 +351,14 @@ class Congestion:
     def _stop(self, now: float, shrank: bool) -> None:
         if self.phase is not Phase.STOPPED:
             self._strikes = min(self._strikes + 1, _MOST_STRIKES) if self.phase is Phase.RETURNING else 0
-            self._hold_until, self._stake = now + _BRIEF_HOLD * self.typical * shrank, 0.0
+            self._hold_until, self.footprint.stake = now + _BRIEF_HOLD * self.typical * shrank, 0.0
             self._is_clearing = False
         self.phase, self._began, self._proven, self._left = Phase.STOPPED, now, 0, 0
         self._ceiling, self._refused_at = 0 if shrank else len(self._calls), len(self._calls) + len(self._between)
 
     def _pause(self, now: float, seconds: float) -> None:
         self._until = max(self._until, now + min(seconds, LONGEST_PAUSE))
-        self._stake = max(self._stake, min(seconds, LONGEST_PAUSE))
+        self.footprint.stake = max(self._stake, min(seconds, LONGEST_PAUSE))
         self.phase = Phase.STOPPED
 
     def _paused_until(self, scope: Scope, now: float) -> float:
@@ -405,7 +366,7 @@ class Congestion:
         return max((until for other, (until, seconds) in pauses if _concerns(scope, other, seconds)), default=now)
 
     def _note_refused(self, scope: Scope, now: float, seconds: float) -> None:
-        self._troubled[_EVERY_KEY if seconds <= _COMMON_PAUSE else scope.key] = now
+        self._troubled[EVERY_KEY if seconds <= COMMON_PAUSE else scope.key] = now
         if now + seconds > self._refused.get(scope, (-math.inf,))[0]:
             self._refused[scope] = now + seconds, seconds
         latest = heapq.nlargest(_MOST_SCOPES, self._refused.items(), key=lambda item: item[1])
@@ -443,7 +404,7 @@ class Congestion:
         return self._base + (self._extra + self._sharers - 1 - self._rank) // self._sharers * max(1, self._base // 20)
 
     def _limits_a_rate(self) -> bool:
-        return self._stake > max(_SHORT_PAUSE, self.typical)
+        return self._stake > max(SHORT_PAUSE, self.typical)
 
     def _seats(self) -> int:
         return len(self._calls) - self._guesses + len(self._between)
@@ -455,13 +416,7 @@ class Congestion:
     def _all_exposed(self) -> int:
         return len(self._exposed) + sum(signal.exposed for signal in self._others.values())
 
-    def _has_own_guesses(self, now: float) -> bool:
-        return self._early > 0 or now - self._guessed_at < max(WINDOW, self._stake)
-
     def _expire(self, now: float) -> None:
         for runs, calls in (self._between, 1), (self._exposed, 3):
             while runs and next(iter(runs.values())) < now - calls * self.typical:
                 runs.popitem(last=False)
-        self._surplus.forget(now - max(WINDOW, self._stake))
-        if not self._has_own_guesses(now):
-            self._guessed_at = -math.inf

@@ -278,11 +278,13 @@ class Quota(Generic[H]):
         output: int = 0,
         rest: float = 0.0,
         unused: bool = False,
+        rejected: bool = False,
     ) -> None:
         """A call has ended, or is withdrawn before its start. Give the `tokens` it used, or 0, if it ended well.
 
         `output` is how many of those the model wrote.
         If it was `hung_up` on, the server may work on it for `rest` more seconds. If `unused`, it sent nothing.
+        If `rejected`, the server turned it away before its model began.
         """
         claim = self._claims[holder]
         if claim.state is State.ASKING:
@@ -310,7 +312,7 @@ class Quota(Generic[H]):
             if claim.charge and unused:
                 self._rates_at(now).refund(claim.charge)
             elif claim.charge:
-                self._rates_at(now).settle(claim.charge, stated)
+                self._rates_at(now).settle(claim.charge, stated, rejected)
             self._count_for_team(claim, 1, now)
             if stated is not None:
                 self._estimates.learn(claim.weight, stated)
@@ -574,9 +576,10 @@ class Quota(Generic[H]):
         """After a step, whether a needed call waits though a slot is free."""
         return bool(self._asking) and (self.limit.slots is None or self._busy < self.limit.slots)
 
-    def may_be_overdrawn(self, now: float) -> bool:
-        """Tell whether calls may have used more of a limit on tokens than was set aside for them."""
-        return self._rates_at(now).may_be_overdrawn()
+    def may_be_overdrawn(self, now: float, but: H | None = None) -> bool:
+        """Tell whether other calls may have used more of a limit on tokens than was set aside for them."""
+        own = self._claims[but].charge if but is not None and but in self._claims else None
+        return self._has_rates() and self._rates_at(now).may_be_overdrawn(own)
 
     def has_guesses_waiting(self) -> bool:
         return bool(self._hoping)

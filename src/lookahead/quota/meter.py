@@ -29,6 +29,7 @@ class Entry:
     at: float = math.inf  # When its request left.
     is_held: bool = True
     is_expired: bool = False
+    owed: int = 0  # The debt that it became, if its hold ended before it was settled.
 
 
 class Meter:
@@ -50,7 +51,8 @@ class Meter:
         while self._holding and (ends := self._holding[0].at + self._hold_seconds) <= now:
             self._pay_until(ends)
             entry = self._holding.popleft()
-            self._end_hold(entry, entry.amount)
+            entry.owed = min(entry.amount, max(1, self.size, size))  # No server lets more in on an estimate.
+            self._end_hold(entry, entry.owed)
         self._pay_until(now)
         self.size, self._paying = size, max(size, min(self._paying, self.pinned))
         while self._entries and self._entries[0].at + WINDOW <= now:
@@ -77,7 +79,7 @@ class Meter:
     def settle(self, entry: Entry, amount: int) -> None:
         """Replace an estimate with what the provider has counted."""
         if not entry.is_held:
-            self._owe(max(0, amount - entry.amount))
+            self._owe(max(0, amount - entry.owed))
         self._end_hold(entry, amount)
         if not entry.is_expired:
             self._count(entry, amount - entry.amount)

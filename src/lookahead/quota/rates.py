@@ -59,7 +59,8 @@ class Rates:
         self._refills: dict[str, bool] = {}  # What the provider's headers have shown of each limit.
         self._typical: dict[str, float] = {}  # What a call has lately counted for.
         self._flying = 0
-        self._unbounded_at = -math.inf  # When a call was last charged whose answer has no limit.
+        self._unbounded: dict[int, float] = {}  # When each call in flight began whose answer has no limit, by charge.
+        self._overdrawn_until = -math.inf
         self._waited_at = -math.inf  # When a needed call was last seen to wait.
         self._reached: deque[float] = deque()
         self._just_reached: deque[float] = deque()
@@ -115,7 +116,7 @@ class Rates:
         charge = Charge(weight, {kind: meter.add(cost[kind], is_guess) for kind, meter in self._meters.items()})
         self._flying += 1
         if self._is_unbounded(weight):
-            self._unbounded_at = self._now
+            self._unbounded[id(charge)] = self._now
         if is_guess:
             self._fresh_guesses.append((self._now, charge))
             for kind, entry in charge.entries.items():
@@ -128,15 +129,27 @@ class Rates:
         for _, meter, entry in self._parts(charge):
             meter.date(entry)
 
-    def settle(self, charge: Charge, stated: Tokens | None) -> None:
-        """Note that a call has ended. `stated` is None unless it was answered, and all 0 if no usage was given."""
+    def settle(self, charge: Charge, stated: Tokens | None, is_rejected: bool = False) -> None:
+        """Note that a call has ended. `stated` is None unless it was answered, and all 0 if no usage was given.
+
+        One that `is_rejected` was turned away before the model began on it.
+        """
         self._flying -= 1
         self.date(charge)
         counted = amounts(charge.weight, stated) if stated and any(stated) else {}
+        if self._unbounded.pop(id(charge), None) is not None and not (counted or is_rejected):
+            self._overdrawn_until = max(self._overdrawn_until, self._now + WINDOW)
         for kind, meter, entry in self._parts(charge):
+            amount = counted.get(kind, min(entry.amount, max(1, meter.size)))  # No server lets more in on an estimate.
+            if is_rejected and kind != "requests":
+                amount = 0
+            excess = amount - entry.amount
             # A request that was hung up on at once may still be on its way.
-            if stated is not None or entry.at + TRAVEL <= self._now:
-                meter.settle(entry, counted.get(kind, entry.amount))
+            if stated is not None or entry.at + TRAVEL <= self._now or excess:
+                meter.settle(entry, amount)
+            if excess > 0 and meter.used > meter.size:
+                seconds = min(WINDOW * meter.used / max(1, meter.size), SLOWEST_SECONDS)
+                self._overdrawn_until = max(self._overdrawn_until, self._now + seconds)
             if stated is not None:
                 self._typical[kind] = 0.95 * self._typical.get(kind, entry.amount) + 0.05 * entry.amount
 
@@ -145,6 +158,7 @@ class Rates:
         self._flying -= 1
         self.date(charge)
         self._forget_fresh(charge)
+        self._unbounded.pop(id(charge), None)
         for _, meter, entry in self._parts(charge):
             meter.settle(entry, 0)
         if not any(entry.is_unused for entry in charge.entries.values()):
@@ -195,9 +209,10 @@ class Rates:
                 return False
         return True
 
-    def may_be_overdrawn(self) -> bool:
-        """Tell whether a call whose answer has no limit may still be in flight, or unpaid at the provider."""
-        return self._now < self._unbounded_at + SLOWEST_SECONDS
+    def may_be_overdrawn(self, but: Charge | None) -> bool:
+        """Tell whether a model is writing an answer that has no limit, or one has lately gone beyond a limit."""
+        oldest = next((began for charge, began in self._unbounded.items() if charge != id(but)), math.inf)
+        return self._now < self._overdrawn_until or self._now - oldest > TRAVEL
 
     def wake_at(self, needed: Weight | None) -> float:
         """Return when to look again for room: for this needed call, or with none, for a guess or a new run."""

@@ -35,6 +35,11 @@ class Surplus:
         self._traces.move_to_end((run, key))
         trace.taken_at, trace.unused = now, trace.unused + 1
 
+    def recall(self, run: str, key: int, at: float) -> None:
+        """As `taken`, for a guess that may be older than others."""
+        self.taken(run, key, max(at, self._traces.get((run, key), _Trace()).taken_at))
+        self._traces = OrderedDict(sorted(self._traces.items(), key=lambda item: item[1].taken_at))
+
     def used(self, run: str, key: int, due_at: float) -> None:
         if trace := self._traces.get((run, key)):
             trace.unused, trace.due_at = max(0, trace.unused - 1), due_at

@@ -20,6 +20,7 @@ from typing import Any
 from lookahead import transport
 from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
+from lookahead.process import origin
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
@@ -96,7 +97,7 @@ class AsyncAnswer:
 
     def __init__(self, request: Request, send: Callable[[], AsyncPieces], upload: Upload | None = None) -> None:
         self.ready: deque[bytes] = deque()  # Pieces that have come, and have not been read.
-        self.is_read_ahead = self._is_closed = self._is_whole = False
+        self.is_read_ahead = self._is_closed = self._is_whole = self._has_head = False
         self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
         self.line = transport.Line()
         self._loop = loop = _Loop()
@@ -113,7 +114,7 @@ class AsyncAnswer:
 
     async def head(self) -> Head:
         first: tuple[Head, list[bytes], bool] = await self._next()
-        head, batch, self._is_whole = first
+        (head, batch, self._is_whole), self._has_head = first, True
         self.ready += batch
         return head
 
@@ -151,6 +152,7 @@ class AsyncAnswer:
                 loop.call_soon(ready.set)
 
         self.line.deadline = transport.trios_deadline()
+        self.line.caller = None if self._has_head else origin.library_call()
         self._asks.put((step, deliver))
         try:
             self._deliver = deliver
@@ -162,6 +164,8 @@ class AsyncAnswer:
         except BaseException:
             self.close()
             raise
+        finally:
+            self.line.caller = None  # Its variables may hold this answer.
         return outcome[0]
 
 

@@ -1,14 +1,17 @@
-"""Lets a script retry a side effect whose refusal lookahead's own guesses may have caused, and do nothing else.
+"""Lets a client retry a side effect whose refusal lookahead's own guesses may have caused, and allows nothing else.
 
-Under plain Python that side effect might have succeeded, so the script must not act on its failure. But most SDKs, and
-many scripts, just wait and send it again, and are then where a plain run would be. So the script gets the refusal, and
-the run parks if anything but an equal request comes next: another step, output, a change to a file, or the end of the
-tool or the script. Nothing has then followed from the refusal, and `settle --not-done` sends the side effect again.
+Under plain Python that side effect might have succeeded, so the script must not act on its failure. But most SDKs just
+wait and send it again, and are then where a plain run would be. So the client gets the refusal, and the run parks if
+anything comes next but an equal request from the same call of that client: another step, output, a change to a file,
+or the end of the tool or the script. An equal request from the script's own loop may be the next of several votes.
+Nothing has then followed from the refusal, and `settle --not-done` sends the side effect again.
 """
 
 from __future__ import annotations
 
+from lookahead import transport
 from lookahead.core.messages import REFUSED_FOR_GUESSES
+from lookahead.process import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -18,10 +21,14 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps, Visit
 
 
+def _caller() -> object:
+    return line.caller if (line := transport.line.get()) else origin.library_call()
+
+
 class Refusals:
     def __init__(self, steps: Steps, writes: Writes, flush_output: Callable[[], None]) -> None:
         self._steps, self._writes, self._flush_output = steps, writes, flush_output
-        self.open: list[Visit] = []  # The refused requests that have not been sent again yet.
+        self.open: list[tuple[Visit, object]] = []  # The refused requests not yet sent again, and their callers.
 
     def can_watch(self) -> bool:
         """Tell whether the runtime would notice all that the script might do about a refusal."""
@@ -31,7 +38,7 @@ class Refusals:
         """The script is about to get such a refusal."""
         if not self.open:
             self._flush_output()  # What it prints from now on stays in the buffer, and is lost at a park.
-        self.open.append(visit)
+        self.open.append((visit, _caller()))
         if not self.can_watch():
             self.before_change()
 
@@ -39,8 +46,11 @@ class Refusals:
         """Close the refusal that this step retries. If it retries none and is new, park the run."""
         if not self.open:
             return
+        asked, caller = visit.step.asked, _caller()
         with self._steps.journal.lock:
-            retried = next((each for each in self.open if each.step.asked == visit.step.asked), None)
+            # One that is on record was let through by the attempt that made it.
+            same_call = (each for each in self.open if visit.earlier or (caller and each[1] is caller))
+            retried = next((each for each in same_call if each[0].step.asked == asked), None)
             if retried:
                 self.open.remove(retried)
         if not (visit.earlier or retried):
@@ -49,7 +59,7 @@ class Refusals:
     def before_change(self) -> None:
         """The script is about to do something that is no retry. Park if a refusal is open."""
         steps = self._steps
-        for visit in () if steps.detached or steps.root.replaying else self.open[:1]:
+        for visit, _ in () if steps.detached or steps.root.replaying else self.open[:1]:
             self.open = []  # Parking writes to files too.
             reason = f"{REFUSED_FOR_GUESSES}: {visit.describe()}"
             steps.park(reason, visit.step.line, visit.name, visit.call_id(), flushes=False)
