@@ -155,3 +155,19 @@ def test_a_batchs_runs_are_kept_until_it_has_ended_and_then_all_of_it_expires(st
     wait_until(lambda: sql(cluster, f"SELECT {left}") == [(0,)])
     with pytest.raises(UnknownRun):
         client.batch("aging")
+
+
+def test_no_row_expires_while_another_has_gone_on_after_the_batchs_end(cluster, scripts):
+    client = Client(cluster.config)
+    name = client.submit_batch(scripts.write("import sys\nprint(1 // int(sys.argv[1]))"), each=[1, 0])
+    wait_until(lambda: client.batch(name).ended)
+    going = client.retry(f"{name}.2", scripts.write("import time\ntime.sleep(600)"))
+    single = client.run(scripts.write("")).run.id
+    for table in "batches", "runs":
+        sql(cluster, f"UPDATE lookahead.{table} SET ended = ended - interval '8 days' RETURNING 1")
+    for _ in range(2):  # The second round of expiry shows that the first has ended.
+        wait_until(lambda run=single: run not in [run.id for run in client.list()])
+        single = client.run(scripts.write("")).run.id
+        sql(cluster, f"UPDATE lookahead.runs SET ended = ended - interval '8 days' WHERE id = '{single}' RETURNING 1")
+    client.cancel(going)
+    assert next(client.results(name)).stdout == b"1\n"

@@ -168,3 +168,34 @@ async def test_nothing_of_a_teams_outlives_its_runner(gateway, is_frozen):
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="/tmp is another file system inside the walls")
 async def test_a_temporary_file_can_be_renamed_into_the_runs_folder(gateway):
     await gateway.start("import os, tempfile\nos.replace(tempfile.mkstemp()[1], 'made')", team="red").output()
+
+
+async def test_a_write_to_a_place_that_is_not_kept_fails(gateway):
+    source = f"""{TRYING}
+        print([works(os.makedirs, path) for path in ("/srv/reports", "/var/reports", "/home/reports", "/tmp/reports")])
+    """
+    assert await gateway.start(source, team="red").line() == "[False, False, False, True]"
+
+
+async def test_each_run_sees_the_listed_folders_as_they_are_now_and_no_key_of_the_runners(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    disk.chmod(0o777)
+    (disk / "runs").mkdir()
+    (link := tmp_path / "link").symlink_to(disk)
+    (prices := tmp_path / "prices").mkdir()
+    env = {"LOOKAHEAD_SHARED_FOLDERS": str(link), "LOOKAHEAD_READ_ONLY_FOLDERS": str(prices)}
+    env |= {"LOOKAHEAD_RUN_FOLDERS": str(disk / "runs"), "LANGCHAIN_API_KEY": "key", "PYTHON_TOKEN": "key"}
+    source = f"""
+        import os
+        open("{link}/saved", "a").write(price := open("{prices}/now").read())
+        print(price, "key" in os.environ.values(), len(os.listdir("{disk}/runs")))
+    """
+    async with StandInGateway(tmp_path, env=env) as gateway:
+        staying = asyncio.create_task(stay_in_touch(gateway))
+        for price in "12":
+            prices.rename(tmp_path / price)
+            prices.mkdir()
+            (prices / "now").write_text(price)
+            assert await gateway.start(source, team="red").line() == f"{price} False 1"
+        staying.cancel()
+    assert (disk / "saved").read_text() == "12"

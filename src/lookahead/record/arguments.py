@@ -171,11 +171,12 @@ class Describer:
     def _without_secrets(self, text: str, shown: int = _SHOWN) -> str:
         if self._variables != len(os.environ):  # As after `load_dotenv()`.
             self._read_environment()
-        whole, text = len(text), text[: shown + self._longest]
+        whole, text = len(text), text[: (searched := shown + 3 * self._longest)]  # An escape is three characters.
         for secret, name in self._secrets:
-            if secret in text:
-                text = text.replace(secret, name)
-        return text[:shown] + ("..." if len(text) > shown or whole > shown + self._longest else "")
+            escaped = map(os.fsdecode, private.escaped(os.fsencode(secret))) if "%" in text else ()
+            for form in secret, *escaped:
+                text = text.replace(form, name)
+        return text[:shown] + ("..." if len(text) > shown or whole > searched else "")
 
 
 @cache

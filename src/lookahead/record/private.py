@@ -72,3 +72,12 @@ def join(pieces: Pieces) -> bytes:
     return b"".join(
         piece if isinstance(piece, bytes) else values.get(piece) or os.fsencode(os.environ[piece]) for piece in pieces
     )
+
+
+def escaped(value: bytes) -> tuple[bytes, ...]:
+    """The other forms that a value can have in a URL."""
+    if value.translate(None, b"-_.").isalnum():
+        return ()
+    from urllib.parse import quote, quote_plus
+
+    return quote_plus(value).encode(), quote(value, "").encode(), quote(value).encode()

@@ -18,9 +18,11 @@ import functools
 import hashlib
 import marshal
 import os
+import re
 import sys
 import tempfile
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,9 +38,11 @@ _SYSTEM = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc", "/etc/re
 _SETTINGS_OF_SERVICES = ("/etc/systemd", "/etc/default", "/etc/sysconfig", "/etc/lookahead")
 _NAMING_PATHS = (_SHOWN, "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "SSL_CERT_FILE", "SSL_CERT_DIR", "REQUESTS_CA_BUNDLE")
 # These say how to run programs on this machine. Any other variable of the runner's may be an operator's credential.
-_INHERITED = (
-    *(*_NAMING_PATHS, "PYTHON", "LANG", "LC_", "TZ", "GIT_CEILING_DIRECTORIES", "OMP_", "OPENBLAS_", "MKL_"),
-    *("HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "http_proxy", "https_proxy", "no_proxy"),
+_INHERITED = re.compile(
+    "|".join(_NAMING_PATHS)
+    + "|LANG|LANGUAGE|TZ|TZDIR|GIT_CEILING_DIRECTORIES|(?i:(https?|no)_proxy)|(OMP|OPENBLAS|MKL)_NUM_THREADS"
+    + "|OPENBLAS_(CORETYPE|L2_SIZE)|LC_(ALL|COLLATE|CTYPE|MESSAGES|MONETARY|NUMERIC|TIME)"
+    + "|PYTHON(HOME|HASHSEED|UTF8|IOENCODING|UNBUFFERED|DONTWRITEBYTECODE|PYCACHEPREFIX|NOUSERSITE|SAFEPATH|WARNINGS)"
 )
 _NEW_CGROUPS = 0x2000000
 _TRIAL = "from lookahead.runner import walls; walls.enter(walls.View(())); print('enclosed')"
@@ -68,7 +72,10 @@ class Enclosure:
     def view_for(self, folder: Path, seen_at: Path, memory_limit: int | None) -> View:
         """Return what a script sees whose folder is in the yard."""
         writable = (*self._view.writable, (str(folder), str(seen_at)))
-        return View(_outermost(self._view.shown), writable, scratch_bytes=int(memory_limit or 0))
+        covered = tuple(path for path in self._view.covered if _is_within(str(seen_at), [path]))
+        inner = tuple(path for path in self._view.shown if _is_within(path, covered))
+        shown = *_outermost(self._view.shown), *inner
+        return View(shown, writable, covered, scratch_bytes=int(memory_limit or 0))
 
 
 class Enclosures:
@@ -76,12 +83,13 @@ class Enclosures:
         """`data` is the runner's own folder, `secrets` are the nodes' folders and files, and `env` is its own."""
         self.teams, self._folders = data.resolve() / "teams", folders
         self._yards: Folder | None = None
-        self.env = {name: value for name, value in env.items() if name.startswith(_INHERITED)}
-        shared = [os.path.realpath(path) for path in env.get(SHARED, "").split(os.pathsep) if path]
-        for path in shared:
+        self.env = {name: value for name, value in env.items() if _INHERITED.fullmatch(name)}
+        self._shared = [os.path.abspath(path) for path in env.get(SHARED, "").split(os.pathsep) if path]
+        for path in map(os.path.realpath, self._shared):
             if path == "/" or not os.path.isdir(path):
                 raise UsageError(f"${SHARED} names {path}: list existing folders below /, with colons between them")
-        self._view = _common_view(self.env, shared, [str(data), str(folders.root), *secrets])
+        self._wanted, self._secrets = _wanted_paths(self.env), [str(data), str(folders.root), *secrets]
+        self._view, self._stamps = _common_view(self._wanted, self._shared, self._secrets), list[tuple[int, ...]]()
         self.env["HOME"] = self._view.home
         self._made: dict[str | None, Enclosure] = {}
 
@@ -93,6 +101,10 @@ class Enclosures:
 
     def of(self, team: str | None) -> Enclosure:
         """Return a team's enclosure, or with None, the one into which nothing of any team's is loaded."""
+        # A mount follows the folder that it was made of, so one that has been replaced needs new walls.
+        stamps = list(map(_stamp, (*self._wanted, *self._shared, *self._view.shown)))
+        if stamps != self._stamps:
+            self._view, self._stamps, self._made = _common_view(self._wanted, self._shared, self._secrets), stamps, {}
         if team not in self._made:
             self._made[team] = self._make(team)
         return self._made[team]
@@ -139,14 +151,29 @@ def _make_readable(folder: Path) -> None:
     folder.chmod(0o755)
 
 
-def _common_view(env: dict[str, str], shared: list[str], secrets: list[str]) -> View:
-    """Show the system and this Python, less any secrets that lie within them."""
+def _stamp(path: str) -> tuple[int, ...]:
+    with suppress(OSError):
+        found = os.stat(path)
+        return found.st_dev, found.st_ino
+    return ()
+
+
+def _wanted_paths(env: dict[str, str]) -> list[str]:
+    """Return those of the system, of this Python, and of what the runner's variables name."""
     import uv
 
     python = (sys.prefix, sys.base_prefix, *sys.path[not sys.flags.safe_path :], *lookahead.__path__, uv.find_uv_bin())
     named = [path for name in _NAMING_PATHS for path in env.get(name, "").split(os.pathsep)]
-    wanted = [os.path.normpath(path) for path in (*_SYSTEM, *python, *named) if os.path.isabs(path)]
+    return [os.path.normpath(path) for path in (*_SYSTEM, *python, *named) if os.path.isabs(path)]
+
+
+def _common_view(wanted: list[str], to_share: list[str], secrets: list[str]) -> View:
+    """Show these paths as they are now, less any secrets that lie within them."""
     shown = {form for path in filter(os.path.exists, wanted) for form in _with_links(path)} - {"/"}
+    shared = []
+    for *links, folder in map(_with_links, filter(os.path.isdir, to_share)):
+        shown.update(links)
+        shared.append(folder)
     covered = set()
     for secret in map(os.path.realpath, filter(os.path.exists, (*secrets, *_SETTINGS_OF_SERVICES))):
         folder, name = (secret, "") if os.path.isdir(secret) else os.path.split(secret)  # A file may be replaced.

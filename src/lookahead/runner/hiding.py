@@ -65,7 +65,7 @@ def hide(places: tuple[str, ...]) -> None:
         _libc.umount2(os.fsencode(folder), _LAZILY)  # Or this copy of the mount would keep that node's disk busy.
         if os.path.isdir(os.path.join(folder, "settings")):
             with suppress(FileNotFoundError):
-                _mount(b"none", folder, b"tmpfs", 0)
+                _mount(b"none", folder, b"tmpfs", _READ_ONLY)  # Or a command would be taken to have written there.
     if folder := _own_folder(settings):
         _cover_folder(folder)
     else:

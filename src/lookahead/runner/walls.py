@@ -30,6 +30,7 @@ _WORKING_FOLDER, _CLONE_TREE, _WHOLE_TREE, _EMPTY_PATH, _FROM_EMPTY_PATH, _READ_
 _SET_DEATH_SIGNAL, _SET_SECCOMP, _FILTER_MODE, _NO_NEW_PRIVILEGES = 1, 22, 2, 38
 _CAPABILITIES_VERSION = 0x20080522
 _GROUP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _DEVICES = tuple(f"/dev/{name}" for name in ("null", "zero", "full", "random", "urandom", "tty"))
 _DEVICE_LINKS = {
     "/dev/fd": "/proc/self/fd",
@@ -44,7 +45,7 @@ _libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
 
 
 class View(NamedTuple):
-    """The files that are visible inside. All else there is a new, empty file system in memory."""
+    """The files that are visible inside. The home and the temporary folders are new, and in memory."""
 
     shown: tuple[str, ...]  # These are read-only, at their own paths.
     writable: tuple[tuple[str, str], ...] = ()  # Each is a path outside, and the path that it has inside.
@@ -122,7 +123,7 @@ def _build(view: View) -> None:
     check(_libc.pivot_root(b".", b"."), "pivot_root")
     check(_libc.umount2(b".", _LAZILY), "the old root")
     os.chdir("/")
-    for folder in "/tmp", "/var/tmp", "/dev/shm":
+    for folder in _TEMPORARY:
         os.makedirs(folder)
         os.chmod(folder, 0o1777)
     os.makedirs(view.home, exist_ok=True)
@@ -140,7 +141,16 @@ def _build(view: View) -> None:
             _mount_new("tmpfs", path, _NO_DEVICES, "mode=755,size=1m")
     for path in view.covered:
         _make_read_only(_WORKING_FOLDER, path, 0)
+    _close_folders("/", {*_TEMPORARY, view.home})
     os.umask(mask)
+
+
+def _close_folders(folder: str, spared: set[str]) -> None:
+    """Let nothing be added to the new root, where it would seem to be saved and then vanish."""
+    for entry in list(os.scandir(folder)):
+        if entry.is_dir(follow_symlinks=False) and entry.path not in spared and not os.path.ismount(entry):
+            _close_folders(entry.path, spared)
+    os.chmod(folder, 0o555)
 
 
 def _mount_new(kind: str, folder: str, flags: int, options: str) -> None:

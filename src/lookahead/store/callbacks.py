@@ -20,8 +20,12 @@ from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
 _REPORT_AGAIN = """
-    WITH going AS (DELETE FROM batches_going_on RETURNING name)
-    UPDATE batches SET reported_turn = turn - 1 WHERE name IN (SELECT name FROM going) AND reported_turn = turn
+    WITH done AS (
+        DELETE FROM batches_going_on
+        WHERE NOT EXISTS (SELECT FROM batch_rows WHERE batch = name AND state IN ('queued', 'running', 'ended'))
+        RETURNING name
+    ) UPDATE batches SET reported_turn = least(reported_turn, turn - 1), ended = CASE WHEN ended NOTNULL THEN now() END
+    WHERE name IN (SELECT name FROM done)
 """
 _REPORT_BATCHES = """
     UPDATE batches SET reported_turn = turn WHERE callback IS NOT NULL AND reported_turn < turn AND ended IS NOT NULL

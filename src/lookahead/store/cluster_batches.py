@@ -61,7 +61,7 @@ _EXPIRE_RUNS = f"""
         ) rows, LATERAL (
             SELECT id FROM runs WHERE id = run AND state = 'finished' AND ended < {_OLD} AND NOT {PASSED_LIMIT}
             FOR UPDATE SKIP LOCKED
-        ) due WHERE batches.ended < {_OLD} LIMIT {_EXPIRY_PAGE}
+        ) due WHERE batches.ended < {_OLD} AND name NOT IN (SELECT name FROM batches_going_on) LIMIT {_EXPIRY_PAGE}
     )) RETURNING id
 """
 _EXPIRE_BATCHES = f"""

@@ -33,7 +33,7 @@ def is_by_name(steps: Steps) -> bool:
 def named(data: bytes) -> bytes:
     """Also where a value is escaped for a URL or a form."""
     for value, name in private.known():
-        for form in dict.fromkeys((value, *_escaped(value))):
+        for form in dict.fromkeys((value, *private.escaped(value))):
             data = data.replace(form, b"\0%s\0" % name.encode(errors="replace"))
     return data
 
@@ -84,11 +84,3 @@ def _is_credential(steps: Steps, files: Files, value: str) -> bool:
             if len(word) >= private.SHORTEST and word in b"".join(raw.read_file(path)):
                 return True
     return False
-
-
-def _escaped(value: bytes) -> tuple[bytes, ...]:
-    if value.translate(None, b"-_.").isalnum():
-        return ()
-    from urllib.parse import quote, quote_plus
-
-    return quote_plus(value).encode(), quote(value, "").encode(), quote(value).encode()
