@@ -70,6 +70,12 @@ def test_a_table_is_split_as_its_rows_show(tmp_path, name, text, arg, values):
     ("text", "message"),
     [
         (",score\nAnna,1\n", "'Anna' in a column with no name"),
+        ("Our cities\n\ncity\nOslo\n", "seems to be a title"),
+        pytest.param(
+            "city,days\nOslo,1\nLima,2\nTotal,3\n",
+            "row 3",
+            marks=pytest.mark.xfail(strict=True, reason="a row of totals looks like any other"),
+        ),
         ("a,b;c\n1,2;3\n", "can be split at ',' or at ';'"),
         *((f"Our cities\ncity{mark}days\nOslo{mark}1\n", "begin the file with the columns' names") for mark in ",;\t"),
     ],

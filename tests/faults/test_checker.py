@@ -94,6 +94,17 @@ class Spoiler:
         self.record.faults = [Fault("kill:runner", ["runner1"], ["runner"], 0, 1)]
         self.run.answers.insert(0, Answer(PARKED, "", "", 0, 1))
 
+    def parked_at_a_commit_as_another_runner_died(self):
+        self.parked_by_a_runner()
+        self.run.answers[0].stderr = "a commit was cut short"
+
+    def parked_at_a_difference_under_unknown_faults(self):
+        self.parked_by_a_runner()
+        self.record.faults, self.run.answers[0].stderr = None, "replay has diverged"
+
+    def lost_and_submitted_again(self):
+        self.run.was_lost = True
+
     def parked_by_a_gateway(self):
         self.parked_by_a_runner()
         self.record.faults = [Fault("kill:gateway", ["gateway1"], ["gateway"], 0, 1, [self.effects[0].peer])]
@@ -184,11 +195,12 @@ BROKEN = {
     "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
     "half_line_withdrawn asked_again_at_a_later_fault asked_again_while_another_was_cut_off "
     "asked_again_by_a_gateway_that_was_killed superseded_with_no_cut_stream more_withdrawn_than_superseded "
-    "half_line_kept_after_the_end",
+    "half_line_kept_after_the_end lost_and_submitted_again",
     "quota": "over_quota refusal",
     "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault "
     "parked_at_another_gateways_death parked_as_a_clock_jumped parked_in_a_stream_at_another_runners_death "
-    "parked_in_its_runners_stream",
+    "parked_in_its_runners_stream parked_at_a_commit_as_another_runner_died "
+    "parked_at_a_difference_under_unknown_faults",
 }
 
 

@@ -20,6 +20,7 @@ from lookahead.chaos.record import Answer, Fault, Received, Record, Run, Served,
 from lookahead.core.errors import PARKED
 
 _STREAM_CUT = "this streamed answer was cut off"
+_CALL_CUT = "Find out whether it took effect"
 PROMISES = {
     "sequential": "1. Output and exit code equal a sequential run's, each byte once",
     "effects": "2. Side effects run in program order, once each",
@@ -52,7 +53,9 @@ def check(folder: Path) -> list[Violation]:
     record, traces = Record.load(folder), read_traces(folder / "traces")
 
     def judge(name: str) -> list[Violation]:
-        found = _check_run(folder / "script", record.runs[name], traces[name], record.faults)
+        run, files = record.runs[name], (folder / "traces").rglob(f"{name}@*.jsonl")
+        runners = {file.stem.partition("@")[2].rpartition("-")[0] for file in files}
+        found = *_check_run(folder / "script", run, traces[name], record.faults), *_parks(run, runners, record.faults)
         return [Violation(promise, name, detail) for promise, detail in found]
 
     with ThreadPoolExecutor(4) as pool:
@@ -76,7 +79,8 @@ def _check_run(
         yield "recovery", f"it never finished: {last.stderr.strip()[-300:]}"
     else:
         yield from _plain_replay(scripts, run, whole)
-    yield from _parks(run, faults)
+    if run.was_lost:
+        yield "saved", "the cluster had confirmed it, and later did not know it"
     yield from _true_results(calls, run.served)
     yield from _effects(calls, run.served, finished)
     yield from _rows(calls, run.rows, finished)
@@ -144,15 +148,18 @@ def _difference(got: str, wanted: str) -> str:
     return "the output is the same"
 
 
-def _parks(run: Run, faults: list[Fault] | None) -> Iterator[Finding]:
+def _parks(run: Run, runners: set[str], faults: list[Fault] | None) -> Iterator[Finding]:
     for answer in run.answers:
-        if answer.code != PARKED or faults is None:
+        if answer.code != PARKED:
             continue
-        if not any(_explains(fault, run, answer) for fault in _during(run, answer, faults)):
+        if faults is None:
+            if not (_CALL_CUT in answer.stderr or _STREAM_CUT in answer.stderr):
+                yield "recovery", f"it parked for something that no fault explains: {answer.stderr.strip()[-300:]}"
+        elif not any(_explains(fault, run, runners, answer) for fault in _during(run, answer, faults)):
             yield "recovery", f"it parked though its gateway was not lost: {answer.stderr.strip()[-300:]}"
 
 
-def _explains(fault: Fault, run: Run, park: Answer) -> bool:
+def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
     """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit.
 
     The server has to have heard from that very gateway at the run's last side effect or since, and the run must not
@@ -161,7 +168,7 @@ def _explains(fault: Fault, run: Run, park: Answer) -> bool:
     effects = [call.start for call in _served_effects(run.served) if call.start < park.ended]
     if fault.name.startswith(_LOSSLESS) or sum(start > fault.ended for start in effects) > 1:  # One may land late.
         return False
-    if "a commit" in park.stderr and "runner" in fault.roles:
+    if "a commit" in park.stderr and not runners.isdisjoint(fault.nodes):
         return True
     latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
     return "gateway" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))

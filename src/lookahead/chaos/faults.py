@@ -219,7 +219,9 @@ NAMES = [f"{name}:{target}" for name, kind in KINDS.items() for target in kind.t
 
 
 def matching(pattern: str) -> list[str]:
-    if names := [name for name in NAMES if fnmatch(name, pattern)]:
+    """No wildcard draws `usurp`, since that needs a longer lease than the one that ships."""
+    drawn = (name for name in NAMES if pattern.startswith("usurp") or not name.startswith("usurp"))
+    if names := [name for name in drawn if fnmatch(name, pattern)]:
         return names
     raise UsageError(f"no fault is called {pattern!r}: `lookahead chaos faults` lists them")
 

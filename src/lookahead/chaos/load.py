@@ -21,7 +21,7 @@ from lookahead.chaos import database
 from lookahead.chaos.check import EFFECTS
 from lookahead.chaos.controls import LOOKAHEAD
 from lookahead.chaos.record import Answer, Record, Run, Served
-from lookahead.client import Client, Unreachable
+from lookahead.client import Client, UnknownRun, Unreachable
 from lookahead.core.errors import PARKED, UsageError
 from lookahead.core.superseded import SUPERSEDED
 from lookahead.sim.client import SimClient
@@ -181,12 +181,24 @@ class Load:
         options = [f"--env={key}={value}" for key, value in env.items() if value]
         command = ["submit", "--cluster", self._cluster, "--run-id", name, *options, "--wait"]
         while True:
+            if any(answer.stdout or answer.code == PARKED for answer in run.answers):
+                run.was_lost |= not self._is_known(name)  # The submit would start it anew, and so hide the loss.
             run.answers.append(answer := self._answer([*command, str(self._scripts / run.script), *run.args]))
             if answer.code != UNREACHABLE or time.monotonic() > self._deadline:
                 break
             time.sleep(1)
         if answer.code not in (None, UNREACHABLE, PARKED):
             self._finished.set()
+
+    def _is_known(self, name: str) -> bool:
+        while time.monotonic() < self._deadline:
+            try:
+                return bool(Client(self._cluster).show(name))
+            except UnknownRun:
+                return False
+            except Unreachable:
+                time.sleep(1)
+        return True
 
     def _answer(self, arguments: list[str]) -> Answer:
         began = time.time()

@@ -59,6 +59,7 @@ class Run(msgspec.Struct):
     served: list[Served] = []
     rows: list[tuple[int, int, str]] | None = None  # What it has left in the database, if it uses one.
     superseded: list[tuple[int, int]] = []  # The ranges of its output that a finished run says do not count.
+    was_lost: bool = False  # The cluster had shown it to its client, and later did not know it.
 
 
 class Fault(msgspec.Struct):

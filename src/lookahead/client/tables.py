@@ -63,11 +63,21 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
         chosen = Reading("\t" if is_tsv else _NO_DELIMITER)
     else:  # A row that any delimiter splits is refused, since it may be the true header.
         chosen = next((one for one in tried if not one.count(lines)), tried[1])
+    if not (wide or is_named) and chosen.count(lines) and _begins_with_title(lines):
+        raise UsageError(
+            f"nothing was started, since the first line of {name} seems to be a title or a comment: remove it, "
+            f"or if it is the column's name, write {{{chosen.header(lines)[0]}}} for the row"
+        )
     if chosen.delimiter == "\t" and any('"' in line for line in lines):
         plain, quoted = chosen._replace(has_quotes=False), chosen.count(lines)
         if plain.count(lines) > quoted and (wide or not quoted) and (wide or is_tsv):
             return plain
     return chosen
+
+
+def _begins_with_title(lines: Sequence[str]) -> bool:
+    first, second, *_ = *itertools.islice(itertools.dropwhile(str.isspace, lines), 2), ""
+    return first.startswith(("# ", "```")) or second.isspace()
 
 
 def _with_spacing(reading: Reading, lines: Sequence[str]) -> Reading:
