@@ -36,6 +36,14 @@ def zero(file):
     file.write(bytes(8192))
 
 
+def behead(file):
+    file.write(bytes(4096))
+
+
+def postdate(file):
+    file.write(b"\x7f" * 8)
+
+
 def flip(file):
     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 8000)[0] ^ 1]), 8000)
 
@@ -70,7 +78,7 @@ def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp
             store.execute("vacuum freeze analyze filled")
             [(path,)], rows = store.execute("select pg_relation_filepath('filled')"), store.execute(ROWS).fetchall()
         for damage, place in [
-            *((damage, path) for damage in (None, zero, flip, cut, empty, remove)),
+            *((damage, path) for damage in (None, zero, behead, postdate, flip, cut, empty, remove)),
             (zero, "pg_xact/0000"),
         ]:
             checkpoint(lambda: nodes.connect(nodes.primary()), lambda: nodes.connect(name))
@@ -85,6 +93,32 @@ def test_a_damaged_disk_does_not_pass_the_gate_and_a_whole_one_is_not_copied(tmp
                 assert store.execute(ROWS).fetchall() == rows
             said = log.read_text()[seen:]
             assert "copying from" in said if damage else "its disk has" not in said
+
+
+def test_an_empty_replica_takes_no_damage_from_the_primary_which_is_then_mended(tmp_path):
+    with StoreNodes(tmp_path / "cluster") as nodes:
+        for damage in flip, behead, zero:
+            primary, moved, third = nodes.roles()
+            with nodes.connect(primary) as store:
+                store.execute("drop table if exists filled")
+                store.execute("create table filled as select repeat('x', 99) as data from generate_series(1, 999)")
+                store.execute("vacuum freeze analyze filled")
+                [(path,)] = store.execute("select pg_relation_filepath('filled')")
+                rows = store.execute(ROWS).fetchall()
+            checkpoint(partial(nodes.connect, primary), partial(nodes.connect, third))
+            with (spoilt := nodes.data(primary) / "postgres" / path).open("r+b") as file:
+                damage(file)
+            content, log = spoilt.read_bytes(), control.log_file(nodes.config, nodes.config.node(primary))
+            seen = len(log.read_text())
+            control.stop(nodes.config, moved)
+            nodes.swap_disk(moved)
+            nodes.start(moved)
+            wait_until(lambda log=log, seen=seen: "copying from" in log.read_text()[seen:], 120)
+            nodes.wait_until_ready()
+            for name in primary, moved, third:
+                assert (nodes.data(name) / "postgres" / path).read_bytes() != content
+                with nodes.connect(name) as store:
+                    assert store.execute(ROWS).fetchall() == rows
 
 
 async def test_a_replica_that_is_behind_raises_no_false_alarm_and_still_shows_a_lost_page():

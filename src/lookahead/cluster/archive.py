@@ -22,8 +22,9 @@ from msgspec.structs import replace
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from lookahead.cluster import archive_copy, programs, scrub
-from lookahead.cluster.chains import PARTIAL, Chain, Chains, place_of
+from lookahead.cluster.chains import Chain, Chains
 from lookahead.cluster.health import Health
+from lookahead.cluster.log_files import PARTIAL, place_of
 from lookahead.cluster.peers import Supervisor, log
 from lookahead.core.config import Config, Node
 from lookahead.store.conninfo import Server

@@ -19,7 +19,8 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from lookahead.cluster.chains import PARTIAL, Chain, Chains
+from lookahead.cluster.chains import Chain, Chains
+from lookahead.cluster.log_files import PARTIAL
 from lookahead.cluster.peers import log
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError

@@ -11,7 +11,6 @@ except for `about.json` and the end of the log. The newest chain is the one that
 from __future__ import annotations
 
 import os
-import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -19,12 +18,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from lookahead.cluster.log_files import PARTIAL, place_of, segments
 from lookahead.core import disk
 from lookahead.core.config import Node
 
-PARTIAL = ".partial"
 _VERSION = 1
-_SEGMENT = re.compile(r"[0-9A-F]{24}(\.partial)?")
 _OWN_CHAINS = 2  # With the one before the newest, the log reaches back past damage that the newest copy has.
 _OTHER_CHAINS = 2
 
@@ -61,17 +59,11 @@ class Chain(NamedTuple):
 
     def segments(self) -> list[Path]:
         """List the files of the log, oldest first."""
-        return sorted((path for path in self.log.iterdir() if _SEGMENT.fullmatch(path.name)), key=place_of)
+        return segments(self.log)
 
     def log_bytes(self) -> int:
-        segments = self.segments()
-        return len(segments) * segments[0].stat().st_size if segments else 0
-
-
-def place_of(segment: Path | str) -> tuple[str, int]:
-    """Give a log file's number and its timeline, by which such files sort."""
-    name = os.path.basename(segment)
-    return name[8:24], int(name[:8], 16)
+        files = self.segments()
+        return len(files) * files[0].stat().st_size if files else 0
 
 
 def chains_in(folder: Path) -> list[Chain]:

@@ -34,6 +34,8 @@ class Member(msgspec.Struct, frozen=True):
 
 
 class EtcdNode(Supervisor[Member]):
+    replaces = ("etcd",)
+
     def __init__(self, config: Config, node: Node) -> None:
         super().__init__(config, node, Member)
         self._program = programs.etcd_program()

@@ -52,8 +52,24 @@ class LeaderKey:
     def __init__(self, session: aiohttp.ClientSession, members: Sequence[Node]) -> None:
         self._session, self._members = session, members
 
-    async def holder(self) -> str | None:
-        return (await self._read("leader"))[0]
+    async def founding(self) -> str:
+        """Name this etcd. One that is founded anew has another name, and knows of no earlier election."""
+        reply = await call_etcd(self._session, self._members, "kv/range", key=_key("newest"))
+        return str(reply["header"]["cluster_id"])
+
+    async def confirms(self, name: str, timeline: int) -> bool:
+        """Whether this primary holds the key, in an etcd that would have heard of any later election."""
+        if (await self._read("leader"))[0] != name:
+            return False
+        return (await self._read("newest"))[0] == f"{timeline} {await self.founding()}"
+
+    async def vouch(self, timeline: int, founding: str) -> None:
+        """Record that two replicas knew of no later timeline, at some time after `founding` was read."""
+        while True:
+            said, revision = await self._read("newest")
+            if said == (value := f"{timeline} {founding}") or (said and int(said.split()[0]) > timeline):
+                return
+            await self._write_if("newest", revision, key=_key("newest"), value=encode(value))
 
     async def claim(self, name: str) -> None:
         """Hand the key to a replica. Its Patroni then asks to promote, and the others' follow it."""
@@ -69,6 +85,8 @@ class LeaderKey:
         """
         named, revision = await self._read("initialize")
         if named != str(system):
+            if named is not None:  # Its timelines say nothing of this one's.
+                await self._write_if("initialize", revision, key=_key("newest"), value=encode("0"))
             await self._write_if("initialize", revision, key=_key("initialize"), value=encode(str(system)))
 
     async def announce_settings(self, settings: dict[str, Any]) -> None:

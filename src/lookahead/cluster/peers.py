@@ -61,6 +61,8 @@ def answer(value: object) -> web.Response:
 class Supervisor(ABC, Generic[_S]):
     """Runs one server, taking a step towards what it should be doing on every tick."""
 
+    replaces: tuple[str, ...] = ()  # The folders in the node's `data` that it may delete.
+
     def __init__(self, config: Config, node: Node, status_type: type[_S]) -> None:
         self.config, self.node = config, node
         self.peers = [peer for peer in config.of_role(node.role) if peer != node]
@@ -106,6 +108,7 @@ class Supervisor(ABC, Generic[_S]):
             await self._run()
 
     async def _run(self) -> None:
+        self._check_folder()
         await self.stop()  # A server from before, if its supervisor was killed and it was not.
         self._check_ports()
         self.app.router.add_post("/status", self._answer_status)
@@ -125,6 +128,15 @@ class Supervisor(ABC, Generic[_S]):
         finally:
             await self.stop()
             await server.cleanup()
+
+    def _check_folder(self) -> None:
+        """A node makes `settings` before anything else, so until then all that is in its folder is someone else's."""
+        for path in (Path(self.node.data, name) for name in self.replaces):
+            if path.exists() and not self.authority.parent.exists():
+                raise UsageError(
+                    f"{self.node.name} did not make {path}, and would replace it: move it away, or give the node "
+                    f"another `data` in {self.config.path}"
+                )
 
     def _check_ports(self) -> None:
         """Fail now and clearly, or a taken port would look like a server that keeps crashing."""
@@ -160,9 +172,7 @@ class Supervisor(ABC, Generic[_S]):
         while True:
             idle = False
             try:
-                if not prepared:
-                    self.write_credentials()
-                    prepared = True
+                prepared = prepared or self._prepare()
                 idle = await self.step()
             except UNREACHABLE as error:  # A full disk or a silent etcd: both can pass.
                 self.say(f"held up: {str(error) or 'no answer in time'}")
@@ -173,6 +183,16 @@ class Supervisor(ABC, Generic[_S]):
             else:
                 self._stirred.set()
                 await asyncio.sleep(TICK)
+
+    def _prepare(self) -> bool:
+        """On a full disk, the credentials of the last start do for now."""
+        try:
+            self.write_credentials()
+        except OSError:
+            if not self.credentials.exists():
+                raise
+            return False
+        return True
 
     async def _listen_to(self, peer: Node) -> None:
         while True:

@@ -14,7 +14,7 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import programs, scrub, settings, slots
+from lookahead.cluster import programs, room, scrub, settings, slots
 from lookahead.cluster.leader_key import SCOPE
 from lookahead.cluster.peers import SILENCE, log, write_if_changed
 from lookahead.cluster.rules import Position, Replica
@@ -30,7 +30,8 @@ select not pg_is_in_recovery(),
        (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
        (select status from pg_stat_wal_receiver),
        exists (select from pg_stat_database where checksum_failures > 0)
-           or exists (select from {scrub.REPORTS})
+           or exists (select from {scrub.REPORTS}),
+       exists (select from pg_stat_activity where wait_event_type = 'IO' and wait_event ~* '^wal(write|sync|init)')
 """
 UNKNOWN_SOURCE = -1
 
@@ -66,14 +67,26 @@ class Postgres:
         """Whether the server that `start` began is still running."""
         return programs.is_running(self._server)
 
+    @property
+    def has_crashed(self) -> bool:
+        """Whether that server has ended without being told to."""
+        return self._server is not None and bool(self._server.returncode)
+
+    async def until_ended(self) -> None:
+        if self._server is not None:
+            await self._server.wait()
+
     def write_passfile(self) -> None:
         write_if_changed(self._passfile, f"*:*:*:*:{self._password}\n")
 
     def promise(self, timeline: int) -> None:
+        """It is written over the last one, within one sector, so a full disk can vote too."""
         if timeline > self.promised:
-            fresh = self._promise.with_suffix(".new")
-            fresh.write_text(str(timeline))
-            _put_in_place(fresh, self._promise)
+            with open(os.open(self._promise, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
+                file.write(str(timeline))
+                file.truncate()
+            disk.sync(self._promise)
+            disk.sync(self._promise.parent)
             self.promised = timeline
 
     def skip_to(self, timeline: int, current: int) -> None:
@@ -91,15 +104,41 @@ class Postgres:
         if await programs.succeeds(self._programs / "initdb", *options, "--pwfile", password_file, self._fresh):
             self._adopt_fresh()
 
-    async def copy(self, primary: Node) -> bool:
-        """Replace the disk with a copy of the primary's. The old one stays until the copy is whole."""
+    async def copy(self, source: Node) -> bool:
+        """Replace the disk with a copy of another replica's. The old one stays until the copy is whole and checked."""
         shutil.rmtree(self._fresh, ignore_errors=True)
-        options = ["--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--dbname", self._login(primary)]
-        copied = await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh)
-        if copied:
+        options = ["--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--dbname", self._login(source)]
+        try:
+            if not await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh):
+                return False
+            position = await scrub.position_of(self._login(source))
+            if path := await asyncio.to_thread(scrub.false_header_in_copy, self._fresh, position):
+                log.warning("the copy has a damaged page in %s", path)
+                return False
             self._adopt_fresh()
+            return True
+        except psycopg.Error as error:
+            log.warning("cannot check the copy: %s", error)
+            return False
+        finally:
+            shutil.rmtree(self._fresh, ignore_errors=True)
+
+    async def could_start_a_sound_disk(self) -> bool:
+        """Try whether a server finds the room, memory and libraries that it needs here, on files of its own."""
         shutil.rmtree(self._fresh, ignore_errors=True)
-        return copied
+        try:
+            for name in "", "pg_dynshmem", "pg_notify":
+                (self._fresh / name).mkdir(0o700)
+            (self._fresh / "PG_VERSION").write_text(f"{programs.major_version(self._programs)}\n")
+            parameters = settings.postgres_parameters(self._config, self._credentials)
+            (self._fresh / "postgresql.conf").write_text(settings.as_file(parameters))
+            with (self._fresh / "room").open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, room.TO_START_BYTES)
+            return await programs.succeeds(self._programs / "postgres", "--check", "-D", self._fresh)
+        except OSError:
+            return False
+        finally:
+            shutil.rmtree(self._fresh, ignore_errors=True)
 
     async def rewind(self, primary: Node) -> None:
         """Cut off the end of the log that the primary lacks. If that fails or is interrupted, the disk is empty."""
@@ -186,9 +225,17 @@ class Postgres:
                     process.kill()
             await asyncio.sleep(0.02)
         await programs.kill(self._server)
+        self._server = None
 
     async def inspect(self, others: list[Node], timeline: int, gently: bool) -> str | None:
         """Read the whole disk, and say what is wrong with it."""
+        try:
+            if path := await scrub.false_header(self.pgdata, self._login(self._node)):
+                return f"has a page with a wrong header in {path}"
+        except OSError as error:
+            if error.errno not in scrub.UNREADABLE:
+                raise
+            return f"has a part that cannot be read: {error}"
         if await scrub.has_changed_page(self._programs, self._login(self._node), gently):
             return "has a page with a wrong checksum"
         path = await scrub.lost_page(self.pgdata, self._login(self._node), [*map(self._login, others)], timeline)
@@ -267,7 +314,7 @@ class Postgres:
                 self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
             )
         # In this order, a promotion between the two cannot show a primary on its old timeline.
-        primary, replayed, waits_for, wanted, receiving, link, damaged = (await self._rows(_STATE))[0]
+        primary, replayed, waits_for, wanted, receiving, link, damaged, writing = (await self._rows(_STATE))[0]
         system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
         sources = {self._place(conninfo) for conninfo in (wanted or None, receiving) if conninfo is not None}
         return Replica(
@@ -278,6 +325,7 @@ class Postgres:
             or (link == "streaming" and waits_for == "RecoveryWalStream"),
             primary=primary,
             damaged=damaged,
+            writing=writing,
             history=self._history(int(timeline)) if primary else {},
             system=int(system),
             source=None if primary or not sources else sources.pop() if len(sources) == 1 else UNKNOWN_SOURCE,

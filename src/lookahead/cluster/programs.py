@@ -47,7 +47,7 @@ def postgres_folder(*disks: Path) -> Path:
 
 
 def postgres_of_version(major: int) -> Path | None:
-    return next((folder for folder in _installed() if _major_version(folder) == major), None)
+    return next((folder for folder in _installed() if major_version(folder) == major), None)
 
 
 def store_disks(config: Config) -> list[Path]:
@@ -64,7 +64,7 @@ def _installed() -> Iterator[Path]:
 
 
 @functools.cache
-def _major_version(folder: Path) -> int:
+def major_version(folder: Path) -> int:
     said = subprocess.run([folder / "initdb", "--version"], capture_output=True, text=True).stdout
     return int(found[1]) if (found := re.search(r"\(PostgreSQL\) (\d+)", said)) else 0
 

@@ -49,6 +49,9 @@ class Replica(msgspec.Struct, frozen=True):
     full: bool = False  # Its disk has no room for them to grow.
     process: Process | None = None  # Of its node.
     nearly_full: bool = False  # The rest of its disk is kept from runs' large files.
+    log_end: Position | None = None  # Read from its files, if its server does not start. It then follows nobody.
+    suspects: dict[str, int] = {}  # How many of its copies from each other replica have gone wrong.
+    writing: bool = False  # Its server is waiting for the disk to take some of its log.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:
@@ -65,6 +68,7 @@ def holds_everything(me: Replica, others: Sequence[Replica]) -> bool:
     """The start gate when there is no primary: all three disks are present, and none is ahead of mine.
 
     A broken disk may hold commits that cannot be seen, so it is passed over only if both other disks are usable.
+    One that is merely full or slow is not broken, and the end of its log counts like any other.
     """
     disks = [other.disk for other in others]
     if len(others) < 2 or ("broken" in disks and "used" not in disks):
@@ -98,13 +102,24 @@ def can_be_spared(me: Replica, others: Sequence[Replica]) -> bool:
     if primary is me:
         return not all(other.damaged for other in others)
     if primary is not None:
-        return not primary.damaged
+        return not primary.damaged or (not me.managed and bool(sound_sources(primary, others)))
     return all(other.disk == "used" and not other.damaged for other in others)
+
+
+def sound_sources(primary: Replica, others: Sequence[Replica]) -> list[Replica]:
+    """The replicas to copy from, with the primary first."""
+    standbys = [other for other in others if other.ready and other.trusted and not other.primary]
+    return [replica for replica in (primary, *standbys) if not replica.damaged]
+
+
+def can_be_replaced(me: Replica, others: Sequence[Replica]) -> bool:
+    """Whether the standbys could elect one of themselves, and commit, without this primary."""
+    return me.primary and len(others) == 2 and all(other.ready and not other.full for other in others)
 
 
 def should_make_way(me: Replica, others: Sequence[Replica]) -> bool:
     """A primary outlives a full disk while it has old log files to write into, but takes no new rows."""
-    return me.primary and me.full and len(others) == 2 and all(other.ready and not other.full for other in others)
+    return me.full and can_be_replaced(me, others)
 
 
 def should_create(me: Replica, others: Sequence[Replica]) -> bool:
@@ -120,6 +135,8 @@ def has_diverged(me: Replica, primary: Replica) -> bool:
 
 
 def _is_not_ahead(other: Replica, me: Replica) -> bool:
-    if other.position is None or me.position is None:
+    if me.position is None:
         return False
+    if other.position is None:
+        return other.log_end is not None and other.log_end <= me.position
     return other.settled and not other.primary and other.system == me.system and other.position <= me.position

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import tarfile
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -17,7 +18,9 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from lookahead.cluster import layout, programs, settings
-from lookahead.cluster.chains import PARTIAL, Chain, place_of
+from lookahead.cluster.chains import Chain
+from lookahead.cluster.log_files import PARTIAL, place_of
+from lookahead.core import disk
 from lookahead.core.errors import UsageError
 
 START = 0
@@ -48,11 +51,11 @@ def replayed(chain: Chain, until: int | None = None, name: str = "scratch") -> I
     The server can be written to. It has no port, and its disk, which lies beside the chain, is deleted afterwards.
     Servers with one `name` take turns.
     """
-    pgdata = chain.folder.parent / name
-    (turn := pgdata.with_suffix(".lock")).touch()
+    beside, prefix = chain.folder.parent, f".lookahead-{name}-"  # That folder may be the operator's own.
+    (turn := beside / f".lookahead-{name}.lock").touch()
     with layout.locked(turn):
-        shutil.rmtree(pgdata, ignore_errors=True)
-        pgdata.mkdir(mode=0o700)
+        disk.clear_leftovers(beside, prefix)
+        pgdata = Path(tempfile.mkdtemp(prefix=prefix, dir=beside))
         folder = os.open(pgdata, os.O_RDONLY)  # A socket's path must be short, which this makes it.
         try:
             _unpack(chain, pgdata, until)

@@ -1,16 +1,19 @@
 """Looks for damage in a replica's tables, which the position of its log says nothing about.
 
-PostgreSQL's checksums find a changed page, once something reads it. They take a page of zeros for an unused one, and a
-file that is cut short for a short table. The list of commits has no checksums at all. So those are compared with
-another replica's.
+PostgreSQL's checksums find a changed page, once something reads it. A backup skips those whose header says that they
+are unused or newer than itself, so such headers are checked here. A page of zeros passes for an unused one, and a file
+that is cut short for a short table. The list of commits has no checksums at all. So those are compared with another
+replica's.
 """
 
 from __future__ import annotations
 
 import asyncio
+import errno
 import os
 import re
-from collections.abc import Sequence
+import struct
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +27,8 @@ REPORTS = f"pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DA
 """The sessions of gateways that have met damage."""
 
 PAGE = 8192
+UNREADABLE = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # File systems with checksums give the last two.
+_HEAD = struct.Struct("=II6xH")  # The position of a page's last change, and where its rows begin.
 _BLANK = bytes(PAGE)
 _TABLE_FILE = re.compile(r"\d+(\.\d+)?")  # Not the maps of free space and of visibility, which are made again.
 _COMMITS_A_FILE = 1 << 20
@@ -54,6 +59,52 @@ async def has_changed_page(folder: Path, login: str, gently: bool) -> bool:
         return b"checksum error occurred" in (await process.communicate())[1]
     finally:
         await programs.kill(process)
+
+
+async def false_header(pgdata: Path, login: str) -> str | None:
+    """A file with a page that `has_changed_page` wrongly skips. It raises `OSError` if any file cannot be read."""
+    paths = await asyncio.to_thread(_files, pgdata)
+    async with await psycopg.AsyncConnection.connect(login, autocommit=True) as own:
+        [(position,)] = await _rows(own, _POSITION)
+        odd = await asyncio.to_thread(lambda: set(_odd_pages(paths, position)))
+        await asyncio.sleep(0.2 * bool(odd))  # The server may have been writing them.
+        [(position,)] = await _rows(own, _POSITION)
+        odd &= await asyncio.to_thread(lambda: set(_odd_pages({path for path, _, _ in odd}, position)))
+    return str(min(odd)[0].relative_to(pgdata)) if odd else None
+
+
+def false_header_in_copy(pgdata: Path, position: int) -> Path | None:
+    """The same for a copy that no server runs on, whose source has got no further than `position`. It blocks."""
+    return next((path for path, _, _ in _odd_pages(_files(pgdata), position)), None)
+
+
+async def position_of(login: str) -> int:
+    async with await psycopg.AsyncConnection.connect(login, autocommit=True) as server:
+        return int((await _rows(server, _POSITION))[0][0])
+
+
+def _files(pgdata: Path) -> list[Path]:
+    return [
+        path for files in ("base/[0-9]*/*", "global/*", "pg_xact/*", "pg_multixact/*/*") for path in pgdata.glob(files)
+    ]
+
+
+def _odd_pages(paths: Iterable[Path], position: int) -> Iterator[tuple[Path, int, bytes]]:
+    """Yield the place and header of each page that has content, yet says it is unused or newer than `position`."""
+    for path in paths:
+        is_table = _TABLE_FILE.fullmatch(path.name)
+        for start, page in _pages(path):
+            high, low, rows_start = _HEAD.unpack_from(page)
+            if is_table and (high << 32 | low > position if rows_start else page != _BLANK):
+                yield path, start, page[: _HEAD.size]
+
+
+def _pages(path: Path) -> Iterator[tuple[int, bytes]]:
+    with suppress(FileNotFoundError), path.open("rb", buffering=1 << 20) as file:
+        start = 0
+        while len(page := file.read(PAGE)) == PAGE:
+            yield start, page
+            start += PAGE
 
 
 async def rebuild_indexes(login: str) -> None:
@@ -139,10 +190,9 @@ def _blank_pages(pgdata: Path, tables: set[str]) -> list[tuple[str, int]]:
     blanks = []
     for path in found | tables:
         if _TABLE_FILE.fullmatch(os.path.basename(path)):
-            start = 0
-            with suppress(FileNotFoundError), (pgdata / path).open("rb", buffering=1 << 20) as file:
-                while len(page := file.read(PAGE)) == PAGE:
-                    blanks += [(path, start)] if page == _BLANK else []
-                    start += PAGE
-            blanks += [(path, start)] if start or path.partition(".")[0] in tables else []
+            end = 0
+            for start, page in _pages(pgdata / path):
+                blanks += [(path, start)] if page == _BLANK else []
+                end = start + PAGE
+            blanks += [(path, end)] if end or path.partition(".")[0] in tables else []
     return blanks

@@ -23,6 +23,7 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         # Fixed, so that no failure of Patroni or etcd can let a commit through on one copy.
         "synchronous_standby_names": f"ANY 1 ({replicas})",
         "synchronous_commit": "on",
+        "restart_after_crash": "off",  # A recovery may end early, at damage to the log. Only the gate can tell.
         "unix_socket_directories": "",
         "dynamic_shared_memory_type": "mmap",  # Inside the data folder, so a killed node leaves none behind.
         "max_connections": 500,

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import json
-import shutil
 import sys
 import time
 from contextlib import suppress
@@ -13,18 +12,19 @@ import psycopg
 from aiohttp import web
 from msgspec.structs import replace
 
-from lookahead.cluster import programs, rules, settings
+from lookahead.cluster import log_files, programs, rules, settings
 from lookahead.cluster.leader_key import LeaderKey
 from lookahead.cluster.peers import SILENCE, TICK, UNREACHABLE, Supervisor, answer, ask, log, write_if_changed
 from lookahead.cluster.postgres import Postgres
+from lookahead.cluster.room import Room
 from lookahead.cluster.rules import NOTHING, Position, Replica
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
 from lookahead.core.presence import Door
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
-_FULL_BYTES, _FULL_STEPS = 1 << 20, 4  # Replicas that share a disk have all said that it is full by then.
-_RESERVE_BYTES = 4 << 30  # Runs' large files leave this much of a disk free, or a tenth of a small one.
+_FULL_STEPS = 4  # Replicas that share a disk have all said that it is full by then.
+_STARTS = 3  # So many may fail by chance.
 _PRIMARY_LOOKS = 6  # TCP gets over a break of up to 1.4 s sooner than a failover would.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
@@ -37,13 +37,23 @@ _MEND_AGAIN_SECONDS = 3600.0  # Damage that a new copy still has is on every dis
 
 
 class StoreNode(Supervisor[Replica]):
+    replaces = "postgres", "postgres.new", "postgres.old"
+
     def __init__(self, config: Config, node: Node) -> None:
         super().__init__(config, node, Replica)
         self._postgres = Postgres(config, node, self.credentials)
+        self._room = Room(self._postgres.pgdata)
         self._key = LeaderKey(self.session, config.of_role("etcd"))
         self._patroni: asyncio.subprocess.Process | None = None
+        self._watching: asyncio.Task[None] | None = None  # It ends Patroni as soon as the server has ended.
         self._trusted = False
-        self._broken = False
+        self._reached = NOTHING  # A server that was stopped is trusted again only once it has got back here.
+        self._failed_starts = 0  # In a row, and only those for which nothing but the disk's contents can be to blame.
+        self._log_end: Position | None = None
+        self._copied_from = ""  # Until that copy has been compared with the third replica.
+        self._suspects: dict[str, int] = {}
+        self._alarms: set[object] = set()  # The signs of damage for which it has last checked its disk.
+        self._is_reported = False
         self._rewound = 0  # The timeline that it last rewound to. A second try at that would do no better.
         self._starts = 0  # Since the server last answered.
         self._goal: Position | None = None  # Where the primary was when this node began to follow it.
@@ -51,6 +61,7 @@ class StoreNode(Supervisor[Replica]):
         self._still_ticks = self._full_steps = 0
         self._promoting_until = 0.0
         self._next_claim = 0.0
+        self._vouched_to = ""
         self._damaged = False
         self._mended_at = -_MEND_AGAIN_SECONDS
         self._inspected_at: float | None = None
@@ -70,23 +81,27 @@ class StoreNode(Supervisor[Replica]):
     async def status(self) -> Replica:
         empty = self._postgres.empty
         is_believed = not self._doubts_indexes and time.monotonic() > self._mended_at + _MEND_AGAIN_SECONDS
+        me = Replica(self.node.name) if empty else await self._postgres.read()
+        self._reached, self._is_reported = max(self._reached, me.position or NOTHING), me.damaged
         me = replace(
-            Replica(self.node.name) if empty else await self._postgres.read(),
+            me,
             state=self.state,
             promised=self._postgres.promised,
-            trusted=self._trusted,
+            trusted=self._trusted and me.position in (None, self._reached),
+            log_end=self._log_end,
+            suspects=self._suspects,
             process=self._process,
             promoting=time.monotonic() < self._promoting_until,
         )
         self._damaged |= me.damaged and is_believed
-        me = replace(me, damaged=self._damaged, full=self._is_full(), nearly_full=self._is_nearly_full())
+        me = replace(me, damaged=self._damaged, full=self._room.lacks(), nearly_full=self._room.is_nearly_full())
         if self._damaged and not (empty or self._patroni) and rules.can_be_spared(me, self.others()):
             return replace(me, disk="broken", position=None, settled=False)
         primary = rules.current_primary([me, *self.others()])
         in_step = primary is not None and (me.position or NOTHING).timeline == (primary.position or NOTHING).timeline
         return replace(
             me,
-            disk="empty" if empty else "broken" if self._broken and me.position is None else "used",
+            disk="empty" if empty else "broken" if self._failed_starts >= _STARTS and me.position is None else "used",
             managed=programs.is_running(self._patroni),
             ready=in_step and self.state in ("primary", "standby"),
             sees_primary=primary is not None,
@@ -106,21 +121,12 @@ class StoreNode(Supervisor[Replica]):
             self._vigils[peer.name] = asyncio.create_task(_until_absent(peer, news.process))
         return news
 
-    def _is_full(self) -> bool:
-        with suppress(OSError):
-            return shutil.disk_usage(self._postgres.pgdata).free < _FULL_BYTES
-        return False
-
-    def _is_nearly_full(self) -> bool:
-        with suppress(OSError):
-            disk = shutil.disk_usage(self._postgres.pgdata)
-            return disk.free < min(_RESERVE_BYTES, disk.total // 10)
-        return False
-
     async def step(self) -> bool:
         me, others = await self.status(), self.others()
         primary = rules.current_primary([me, *others])
-        self._note_progress(me, primary)
+        self._note_progress(me, others, primary)
+        if primary is None and len(others) == 2:  # The others may be waiting for this very disk.
+            self._room.spend_reserve_if_full()
         self._full_steps = self._full_steps + 1 if rules.should_make_way(me, others) else 0
         # This goes on at the gate too, or a replica that is catching up would keep all the log that it is sent.
         if primary is not None and me.position is not None and not _is_going(self._keeping_log):
@@ -128,7 +134,7 @@ class StoreNode(Supervisor[Replica]):
         if programs.is_running(self._patroni):
             await self._serve(me, others, primary)
         elif self._patroni is not None:
-            await self._return_to_gate("Patroni has ended")
+            await self._return_to_gate("Patroni has ended" if self._postgres.started else "PostgreSQL has ended")
         elif primary is not None and await self._is_confirmed(primary, others):
             await self._catch_up(me, others, primary)
         else:
@@ -147,11 +153,13 @@ class StoreNode(Supervisor[Replica]):
         """A deposed primary may not know it, and my own disk may have forgotten. The third replica or etcd knows."""
         if any(other.trusted and other is not primary for other in others):
             return True
-        return await self._key.holder() == primary.name
+        return await self._key.confirms(primary.name, (primary.position or NOTHING).timeline)
 
     async def _catch_up(self, me: Replica, others: list[Replica], primary: Replica) -> None:
         assert primary.position is not None
-        source = self.config.node(primary.name)
+        if self._postgres.promised > primary.position.timeline:  # It has voted since this step began.
+            return
+        source, self._log_end = self.config.node(primary.name), None
         if me.system not in (0, primary.system):
             self._postgres.follow(None)
             self.say(f"holds another database than {primary.name}: stop it and empty {self.node.data} to join")
@@ -177,18 +185,27 @@ class StoreNode(Supervisor[Replica]):
             self._rewound = timeline
             await self._postgres.rewind(source)
         else:
-            self.say(f"copying from {primary.name}")
-            if spare:
-                self._postgres.discard()
-            if not await self._postgres.copy(source):
-                await asyncio.sleep(_RETRY_COPY_SECONDS)
-            else:
-                self._inspected_at = time.monotonic()  # A copy checks what it reads.
-                self._mended_at = time.monotonic() if self._damaged else self._mended_at
-                self._damaged = False
-        self._broken, self._starts, self._still_ticks = False, 0, 0
+            await self._copy(primary, spare or me.disk == "empty")
+        self._failed_starts = self._starts = self._still_ticks = 0
         if not self._postgres.empty:
             await self._start_server(source)
+
+    async def _copy(self, primary: Replica, is_spare: bool) -> None:
+        """A standby's copy may lack the last commits, so it replaces only a disk that is the second copy of nothing."""
+        sources = (is_spare and rules.sound_sources(primary, self.others())) or [primary]
+        name = min((source.name for source in sources), key=lambda name: self._suspects.get(name, 0))
+        self.say(f"copying from {name}")
+        if is_spare and not await asyncio.to_thread(self._room.fits_a_copy):
+            self._postgres.discard()
+        if await self._postgres.copy(self.config.node(name)):
+            self._mended_at = time.monotonic() if self._damaged else self._mended_at
+            self._copied_from, self._inspected_at, self._damaged = name, None, False
+        else:
+            self._suspect(name)
+            await asyncio.sleep(_RETRY_COPY_SECONDS)
+
+    def _suspect(self, name: str) -> None:
+        self._suspects[name] = self._suspects.get(name, 0) + 1
 
     async def _others_have_it_all(self, primary: Node) -> bool:
         """Whether the third replica has all that the primary has now, so that my disk is the second copy of nothing."""
@@ -210,9 +227,15 @@ class StoreNode(Supervisor[Replica]):
             self.say("creating the database")
             await self._postgres.create()
             self._inspected_at = time.monotonic()
+        is_mute = me.disk == "used" and me.position is None and (self._starts > _STARTS or self._is_stuck())
+        if is_mute and self._log_end is None:
+            self._trusted = False
+            await self._postgres.stop()
+            with suppress(OSError):
+                self._log_end = await asyncio.to_thread(log_files.last_record, self._postgres.pgdata / "pg_wal")
         if not self._postgres.empty and not self._postgres.started:
             await self._start_server(None)
-        elif me.position is not None and (self._trusted or rules.holds_everything(me, others)):
+        elif me.position is not None and (me.trusted or rules.holds_everything(me, others)):
             await self._admit(me, others)
         else:
             if me.disk != "empty":
@@ -220,10 +243,14 @@ class StoreNode(Supervisor[Replica]):
             self.say(f"waiting for {self.absent() or 'a primary'}")
 
     async def _start_server(self, source: Node | None) -> None:
+        self._trusted &= not self._postgres.has_crashed
+        if self._starts:
+            self._failed_starts = self._failed_starts + 1 if await self._postgres.could_start_a_sound_disk() else 0
         self._starts += 1
-        if self._starts > 3:
-            self._broken = True
-            self.say("PostgreSQL does not start: see the log")
+        if self._starts > _STARTS:
+            self.say(
+                f"PostgreSQL does not start: {'see the log' if self._failed_starts else 'it lacks room or memory'}"
+            )
             await asyncio.sleep(1)
         await self._postgres.start(source)
 
@@ -232,7 +259,7 @@ class StoreNode(Supervisor[Replica]):
             self.say(_CHECKING)
             return await self._inspect(me, others, gently=False)
         self._postgres.promise(rules.newest_timeline([me, *others]))
-        self._trusted, self._goal, self._rewound = True, None, 0
+        self._trusted, self._reached, self._goal, self._rewound = True, me.position or NOTHING, None, 0
         await self._key.announce_database(me.system)
         path = self.credentials.with_name("patroni.json")
         chosen = settings.patroni_settings(
@@ -243,7 +270,13 @@ class StoreNode(Supervisor[Replica]):
         (self._postgres.pgdata / "patroni.dynamic.json").unlink(missing_ok=True)
         self._postgres.correct_start_time()
         self._patroni = await asyncio.create_subprocess_exec(sys.executable, "-P", "-m", "patroni", path)
+        self._watching = asyncio.create_task(self._end_with_server(self._patroni))
         self.say("starting Patroni")
+
+    async def _end_with_server(self, patroni: asyncio.subprocess.Process) -> None:
+        """Or Patroni would start the server again, with no gate."""
+        await self._postgres.until_ended()
+        await programs.kill(patroni)
 
     async def _inspect(self, me: Replica, others: list[Replica], gently: bool) -> None:
         timeline = (me.position or NOTHING).timeline
@@ -255,22 +288,35 @@ class StoreNode(Supervisor[Replica]):
         except psycopg.Error as error:
             log.warning("cannot check its disk: %s", error)
             self._damaged |= isinstance(error, psycopg.InternalError)
-        self._inspected_at = time.monotonic()
+        if self._damaged and self._copied_from:
+            self._suspect(self._copied_from)
+        self._inspected_at, self._copied_from = time.monotonic(), ""
+
+    def _inspect_if_due(self, me: Replica, others: list[Replica]) -> None:
+        """Now and then, and at each new sign of damage. Copies that keep failing count ever more seldom."""
+        if _is_going(self._inspecting):
+            return
+        counts = {(other.name, other.process): other.suspects.get(me.name, 0) for other in others}
+        alarms: set[object] = {(peer, count.bit_length()) for peer, count in counts.items() if count}
+        alarms |= {"reported"} if self._is_reported else set()
+        is_alarmed, self._alarms = bool(alarms - self._alarms) and not me.damaged, alarms
+        if is_alarmed or time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS:
+            self._inspected_at = time.monotonic()
+            self._inspecting = asyncio.create_task(self._inspect(me, others, gently=not is_alarmed))
 
     async def _rebuild_indexes(self) -> None:
         log.info("rebuilding the indexes, since another replica's disk is damaged")
         await self._postgres.rebuild_indexes()
         self._doubts_indexes = False
 
-    def _note_progress(self, me: Replica, primary: Replica | None) -> None:
+    def _note_progress(self, me: Replica, others: list[Replica], primary: Replica | None) -> None:
         progress = me.position or self._postgres.recovery_progress()
         behind = me.position is None or (primary is not None and me.position < (primary.position or NOTHING))
+        behind |= me.writing and rules.can_be_replaced(me, others)  # Its disk may hang.
         self._still_ticks = self._still_ticks + 1 if behind and progress == self._progress else 0
         self._progress = progress
         if me.position is not None:
-            self._starts, self._broken = 0, False
-        elif self._is_stuck():
-            self._broken = True
+            self._starts, self._failed_starts, self._log_end = 0, 0, None
 
     def _is_stuck(self) -> bool:
         return self._still_ticks > _STUCK_TICKS
@@ -284,6 +330,7 @@ class StoreNode(Supervisor[Replica]):
             await self._return_to_gate(f"its log has diverged from {primary.name}'s")
         elif self._is_stuck():
             await self._return_to_gate("it is making no progress")
+            self._still_ticks *= not me.primary  # A disk that hung has lost nothing, and needs no copy.
         elif me.damaged and rules.can_be_spared(me, others):
             self._trusted = False
             await self._return_to_gate("its disk is damaged")
@@ -294,9 +341,7 @@ class StoreNode(Supervisor[Replica]):
             if self._doubts_indexes and me.primary and not _is_going(self._rebuilding):
                 self._rebuilding = asyncio.create_task(self._rebuild_indexes())
             self._doubts_indexes &= me.primary or me.promoting
-            if time.monotonic() > (self._inspected_at or 0) + _INSPECT_SECONDS and not _is_going(self._inspecting):
-                self._inspected_at = time.monotonic()
-                self._inspecting = asyncio.create_task(self._inspect(me, others, gently=True))
+            self._inspect_if_due(me, others)
             if me.primary:
                 self._promoting_until = 0.0
             if not others:
@@ -317,7 +362,19 @@ class StoreNode(Supervisor[Replica]):
         await self._postgres.keep_log_for({name: at.lsn * (at.timeline == timeline) for name, at in positions.items()})
         if me.primary and any(replica.nearly_full for replica in (me, *others)):
             await self._postgres.announce_shortage(3 * _SLOT_SECONDS)
+        await asyncio.to_thread(self._room.keep_reserve)
+        with suppress(*UNREACHABLE):
+            await self._vouch()
         await asyncio.sleep(_SLOT_SECONDS)
+
+    async def _vouch(self) -> None:
+        """Tell an etcd that was founded after the last election which timeline is the newest."""
+        if (founding := await self._key.founding()) != self._vouched_to:
+            asked = await asyncio.gather(*(ask(self.session, peer, "status", Replica) for peer in self.peers))
+            trusted = [replica for replica in (await self.status(), *asked) if replica and replica.trusted]
+            if len(trusted) > 1:
+                await self._key.vouch(rules.newest_timeline(trusted), founding)
+                self._vouched_to = founding
 
     async def _claim(self, others: list[Replica]) -> None:
         """Taking the key from a replica that has just taken it would depose that one, so I say so and ask afresh."""
@@ -336,9 +393,9 @@ class StoreNode(Supervisor[Replica]):
 
     async def _return_to_gate(self, reason: str) -> None:
         self.say(f"back at the gate: {reason}")
-        await programs.kill(self._patroni)
+        self._trusted &= not self._postgres.has_crashed  # Nobody saw how far it had got.
+        await asyncio.gather(programs.kill(self._patroni), self._postgres.stop())  # Either may hang on the disk.
         self._patroni = None
-        await self._postgres.stop()
 
     async def _elect(self, request: web.Request) -> web.Response:
         """Patroni holds the leader key, and promotes this replica if the answer is true."""
@@ -352,6 +409,7 @@ class StoreNode(Supervisor[Replica]):
         return answer(won)
 
     async def _hold_election(self) -> bool:
+        founding = await self._key.founding()
         # A trial first, so that a lost election uses up no timeline.
         while (voters := await self._collect_votes(0)) is None:
             me = await self.status()
@@ -364,7 +422,7 @@ class StoreNode(Supervisor[Replica]):
         self._postgres.promise(timeline)
         if me.position is None or await self._collect_votes(timeline) is None:
             return False
-        await self._key.announce_timeline(timeline)
+        await asyncio.gather(self._key.announce_timeline(timeline), self._key.vouch(timeline, founding))
         self._postgres.skip_to(timeline, me.position.timeline)
         log.info("elected for timeline %d by %s", timeline, " and ".join(voter.name for voter in voters))
         return self._postgres.promised == timeline

@@ -26,7 +26,7 @@ from functools import partial
 from typing import Any
 
 import psycopg
-from psycopg.errors import Diagnostic
+from psycopg.errors import DataCorrupted, Diagnostic, IndexCorrupted, InternalError_, IoError, UndefinedFile
 
 from lookahead.store.conninfo import SETTINGS, Server, logins
 
@@ -52,8 +52,9 @@ _BARRIER = f"""
 """
 _CONFIGURE = "; ".join(f"SET {name} = '{value}'" for name, value in SETTINGS.items())
 _LOADED = "SELECT pg_conf_load_time()::text"
-_DAMAGE = psycopg.errors.DataCorrupted, psycopg.errors.IndexCorrupted, psycopg.errors.UndefinedFile
+_DAMAGE = DataCorrupted, IndexCorrupted, UndefinedFile, IoError
 _MENDING_SECONDS = 0.5
+_REPORT_SECONDS = 2.5  # A store node looks for reports of damage more often than this.
 _PASSING = (psycopg.OperationalError, psycopg.InternalError, psycopg.InterfaceError)
 _PROBE_SECONDS = 3.0
 _LOOK_SECONDS = 30.0
@@ -88,6 +89,10 @@ class _Link:
         try:
             cursor = await self.connection.execute(statement, values, binary=values is not None)
             rows = await cursor.fetchall() if cursor.rownumber is not None else []
+        except InternalError_ as error:  # File systems with checksums give errors for which PostgreSQL has no code.
+            if error.diag.source_file == "md.c":
+                raise IoError(str(error)) from error
+            raise
         finally:
             deadline.cancel()
         if self._warning:
@@ -106,6 +111,9 @@ class _Link:
         while (loaded := await self.execute(_LOADED, (), seconds)) != self.loaded:
             self.loaded = loaded
             await self.barrier(seconds)
+
+    async def report_damage(self, seconds: float) -> None:
+        await self.execute(f"SELECT pg_advisory_lock_shared({DAMAGE_LOCK})", None, seconds)
 
     def cut(self) -> None:
         with contextlib.suppress(OSError, psycopg.Error), socket.socket(fileno=os.dup(self.connection.fileno())) as end:
@@ -233,6 +241,10 @@ class Primary:
                 return
             except _PASSING as error:
                 self.troubles[address] = error
+                if link is not None and isinstance(error, _DAMAGE):
+                    with contextlib.suppress(psycopg.Error):
+                        await link.report_damage(_PROBE_SECONDS)
+                        await asyncio.sleep(_REPORT_SECONDS)
             except psycopg.Error as error:
                 if not found.done():
                     found.set_exception(error)
@@ -300,7 +312,7 @@ class Lane:
                     try:
                         rows = await link.execute(statement, values, self._seconds)
                     except _DAMAGE:
-                        await link.execute(f"SELECT pg_advisory_lock_shared({DAMAGE_LOCK})", None, self._seconds)
+                        await link.report_damage(self._seconds)
                         raise
                     if barrier:
                         await link.barrier(self._seconds)
