@@ -43,6 +43,7 @@ def test_the_cache_of_packages(tmp_path):
 @pytest.mark.parametrize("name", ["restore", "scratch"])
 def test_the_replay_of_a_chain(tmp_path, name):
     [foreign] = old_files(tmp_path, f"{name}/store.backup")
+    Chain(tmp_path / "chain").log.mkdir(parents=True)
     with pytest.raises(UsageError, match="cannot unpack"), replayed(Chain(tmp_path / "chain"), name=name):
         pass
     assert foreign.exists()

@@ -309,33 +309,40 @@ def backup(file: Path, folder: Path) -> None:
 @_folder
 @click.option("--replace", is_flag=True, help="Replace the store though it has runs.")
 @click.option("--backup-only", is_flag=True, help="Go back to FILE, and forget all that came after it.")
-@click.option("--chain", type=click.Path(path_type=Path), help="A chain of the archive to use, in place of the newest.")
-def restore(file: Path | None, folder: Path, replace: bool, backup_only: bool, chain: Path | None) -> None:
+@click.option(
+    "--chain", type=click.Path(path_type=Path), help="A chain of the archive to use, in place of the fullest."
+)
+@click.option("--work-dir", type=click.Path(file_okay=False, path_type=Path), help="Where to save the replaced store.")
+def restore(
+    file: Path | None, folder: Path, replace: bool, backup_only: bool, chain: Path | None, work_dir: Path | None
+) -> None:
     """Restore the store from the backup FILE and on to the end of its archive, while no gateway runs.
 
     Either is enough by itself. If anything may be missing, unfinished runs are parked until they are settled.
     """
-    from lookahead.cluster import recovery
+    from lookahead.cluster.recovery import Restore
 
+    restoring = Restore(load(folder), replace, click.echo, work_dir)
     if not backup_only:
-        recovery.restore(load(folder), file, replace, chain, click.echo)
+        restoring.from_all_sources(file, chain)
     elif file is None or chain is not None:
         raise UsageError("--backup-only restores a file alone: name the file, and leave out --chain")
     else:
-        recovery.restore_backup_only(load(folder), file, replace, click.echo)
+        restoring.from_file_alone(file)
 
 
 @cluster.command("fetch-archive")
 @click.argument("chain", type=click.Path(path_type=Path))
 @_folder
-def fetch_archive(chain: Path, folder: Path) -> None:
+@click.option("--copy", metavar="NAME", help="Which copy, if the bucket has several.")
+def fetch_archive(chain: Path, folder: Path, copy: str | None) -> None:
     """Fetch the archive's copy from the bucket into the new folder CHAIN, for `restore --chain`."""
     import asyncio
 
     from lookahead.cluster import archive_copy
     from lookahead.core.parking import moment
 
-    ended = asyncio.run(archive_copy.fetch(load(folder), chain))
+    ended = asyncio.run(archive_copy.fetch(load(folder), chain, copy))
     click.echo(f"Fetched the archive up to {moment(ended)}. Restore it with --chain {chain}.")
 
 

@@ -14,6 +14,9 @@ import os
 import shutil
 import sys
 import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -43,6 +46,12 @@ _STREAM = """
         SELECT max(flush_lsn - '0/0')::bigint FROM pg_stat_replication
         WHERE application_name = %s AND state = 'streaming'
     )
+"""
+_CONFIRMED = """
+    SELECT file_name, file_offset FROM pg_walfile_name_offset((
+        SELECT least(max(flush_lsn), '0/0'::pg_lsn + %s::numeric) - 1 FROM pg_stat_replication
+        WHERE sync_state = 'quorum' HAVING max(flush_lsn) IS NOT NULL
+    )) WHERE file_offset > 0
 """
 _DIGEST = "SELECT sha256(pg_read_binary_file('pg_wal/' || %s::text, 0, %s::bigint, true))"
 
@@ -144,11 +153,30 @@ class ArchiveNode(Supervisor[Health]):
             content = segment.read_bytes().rstrip(b"\0")
             if not content and segment.suffix == PARTIAL:
                 segment.unlink()
-            elif await self._query(_DIGEST, segment.stem, len(content)) == [(hashlib.sha256(content).digest(),)]:
-                return chain if is_newest else self._chains.fork(chain, segment)
+            elif await self._primary_has(segment.stem, content):
+                return chain if is_newest else await self._succeed(partial(self._chains.fork, chain, segment))
             else:
                 is_newest = False
         return None
+
+    async def _primary_has(self, name: str, content: bytes) -> bool:
+        """Tell whether this file of the primary's log begins so."""
+        return await self._query(_DIGEST, name, len(content)) == [(hashlib.sha256(content).digest(),)]
+
+    async def _is_continued(self, chain: Chain) -> bool:
+        """Tell whether the store still has what a chain had confirmed. A failover drops only what no standby had."""
+        name, length = chain.about().confirmed or ("", 0)
+        for suffix in (PARTIAL, "") if name else ():
+            with suppress(FileNotFoundError):
+                return await self._primary_has(name, (chain.log / (name + suffix)).read_bytes()[:length])
+        return False
+
+    async def _succeed(self, publish: Callable[[], Chain]) -> Chain:
+        """Publish a new chain. The one before it counts as continued only once that has caught up."""
+        for chain in self._chains.newest_first()[:1]:
+            if not await self._is_continued(chain):
+                chain.describe(replace(chain.about(), fate="lost"))
+        return await asyncio.to_thread(publish)
 
     # A new chain.
 
@@ -167,18 +195,23 @@ class ArchiveNode(Supervisor[Health]):
         if failed:
             self._chains.discard_draft()
             return self.say("cannot copy the store: see the log")
-        chain = await asyncio.to_thread(self._chains.adopt_draft)
+        chain = await self._succeed(self._chains.adopt_draft)
         log.info("began the chain %s", chain.folder)
         await self._stop_programs()
         self._failed_streams = 0
         await self._connect()
 
     async def _keep_house(self, archived: int) -> None:
-        chain = self._chains.newest_first()[0]
+        chain, *older = self._chains.newest_first()
         if self._seen is not None and self._seen[0] <= archived and self._copier is None:
             about = replace(chain.about(), lineage=self._seen[1], has_runs=self._seen[2])
+            for confirmed in await self._query(_CONFIRMED, archived):
+                about = replace(about, confirmed=confirmed)
             if about != chain.about():
-                chain.describe(about)
+                await asyncio.to_thread(chain.describe, about)
+            for each in older:
+                if (past := each.about()).confirmed and not past.fate:
+                    each.describe(replace(past, fate="continued"))
             await asyncio.to_thread(self._chains.prune)
             self._seen = None
             longest = min(LONGEST_LOG_BYTES, shutil.disk_usage(chain.folder).free // _FREE_SHARE)

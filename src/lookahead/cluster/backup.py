@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
-from psycopg.sql import SQL
+from psycopg.sql import SQL, Identifier
 
 from lookahead.cluster import backup_objects, programs
 from lookahead.core import disk
@@ -39,6 +39,7 @@ _STEPS_WITHOUT_TRAILER = 6  # The migrations of 0.2.0.
 _FIRST_TABLES = {b"version", b"bundles", b"runs", b"records", b"gateways"}
 _PRIMARY_SECONDS, _STANDBY_SECONDS = 60.0, 5.0
 _RESTORED = "was restored from a backup"
+_FILE_ALONE = "a backup"
 _PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"
 
 # `pg_dump` would leave out the rows of a page that has become zeros, with no word.
@@ -96,6 +97,8 @@ END $$;
 DROP SCHEMA IF EXISTS lookahead CASCADE;
 CREATE SCHEMA lookahead;
 """
+# A file alone cannot tell what became of its runs. They may have finished, or be going on beside a trial restore.
+_NO_REPORTS = "UPDATE batches SET reported_turn = turn WHERE ended = now(); DELETE FROM callbacks WHERE at = now()"
 _NEEDS_TRAILER = f"""
 DO $$ BEGIN
     IF (SELECT (to_jsonb(v) ->> 'applied')::int FROM lookahead.version v) > {_STEPS_WITHOUT_TRAILER} THEN
@@ -103,6 +106,14 @@ DO $$ BEGIN
     END IF;
 END $$;
 """
+
+
+class Damaged(UsageError):
+    """A server cannot read all of its store."""
+
+
+class Untouched(UsageError):
+    """A load has failed before it asked to commit."""
 
 
 class Login(NamedTuple):
@@ -149,9 +160,7 @@ def backup(config: Config, path: Path) -> None:
                     dump(source := _login(config, **last), file)
                 with closing(_named_in_bucket(source.folder, _partial(path))) as runs:
                     mark = _MARK_WITH_OBJECTS if asyncio.run(objects.append(runs, file)) else _MARK
-            trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
-            while trailer:
-                trailer = trailer[file.write(trailer) :]
+            _end(config, file, mark)
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
     if objects.lacking:
@@ -160,6 +169,50 @@ def backup(config: Config, path: Path) -> None:
             f"{objects.trouble}\nSo the backup lacks objects of {len(objects.lacking):,} runs or folders ({names}). "
             f"It has everything else, and has been saved as {incomplete}, which can be restored like any other"
         )
+
+
+def _end(config: Config, file: FileIO, mark: bytes) -> None:
+    trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
+    while trailer:
+        trailer = trailer[file.write(trailer) :]
+
+
+def save_replaced(config: Config, path: Path) -> bool:
+    """Back up what can be read of a store that is about to be replaced, and return whether it has any run or batch.
+
+    Its objects stay in the bucket, until their volumes expire.
+    """
+    try:
+        with connect(config) as store:
+            if not any(store.execute(f"SELECT 1 FROM lookahead.{of} LIMIT 1").fetchall() for of in ("runs", "batches")):
+                return False
+        with _replacing(path.with_name(".lookahead-replaced"), lambda: path) as file:
+            _dump_as_it_is(_login(config, "read-write"), file)
+            _end(config, file, _MARK)
+    except psycopg.errors.UndefinedTable:
+        return False
+    except (UsageError, OSError, psycopg.Error) as error:
+        _read_all_rows(config)
+        raise UsageError(
+            f"cannot save the store that would be replaced ({error}), so nothing was changed: "
+            f"make room in {path.parent}, or give another --work-dir"
+        ) from None
+    return True
+
+
+def _read_all_rows(config: Config) -> None:
+    """Raise `Damaged` if the server cannot."""
+    tables = "SELECT tablename FROM pg_tables WHERE schemaname = 'lookahead'"
+    with suppress(psycopg.OperationalError), connect(config) as store:
+        try:
+            for (table,) in store.execute(tables).fetchall():
+                store.execute(SQL("SELECT max(length(t::text)) FROM {} t").format(Identifier("lookahead", table)))
+        except (psycopg.InternalError, psycopg.errors.IoError, psycopg.errors.UndefinedFile) as error:
+            raise Damaged(str(error)) from None
+
+
+def connect(config: Config) -> psycopg.Connection[Any]:
+    return psycopg.connect(_conninfo(config, "read-write"), autocommit=True)
 
 
 @contextmanager
@@ -202,6 +255,10 @@ def dump(source: Login, file: FileIO) -> None:
     """Write a server's store to a file, with no trailer."""
     with source.start("psql", *_PSQL, f"--command={_CHECK}", stdout=subprocess.DEVNULL) as counting:
         _finish(counting)
+    _dump_as_it_is(source, file)
+
+
+def _dump_as_it_is(source: Login, file: FileIO) -> None:
     file.truncate(file.seek(0))
     options = "--format=custom", "--compress=1", "--encoding=UTF8", "--schema=lookahead"
     with source.start("pg_dump", *options, stdout=file) as dumping:
@@ -228,10 +285,14 @@ def restore(config: Config, path: Path, replace: bool) -> None:
     """The file is proved first, and then loaded in one transaction. Runs that could be resumed are parked."""
     check(config, path)
     check_target(config, replace)
+    load_checked(config, path, replace)
+
+
+def load_checked(config: Config, path: Path, replace: bool) -> None:
     restore_objects(config, path)
     with FileIO(path) as file:
         first = "" if _has_trailer(file) else _NEEDS_TRAILER
-        load(config, file, replace, is_whole=False, source="a backup", first=first)
+        load(config, file, replace, is_whole=False, source=_FILE_ALONE, first=first)
 
 
 def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: str, first: str = "") -> None:
@@ -252,6 +313,7 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         "" if is_whole else rollback.park_unfinished(_RESTORED),
         "" if is_whole else rollback.stop_batches(_RESTORED),
         rollback.remember_lost(_RESTORED, "SELECT * FROM replaced"),
+        _NO_REPORTS if source == _FILE_ALONE else "",
         SQL("INSERT INTO restores (source) VALUES ({})").format(source).as_string(),
         "SELECT barrier()",
     ]
@@ -281,7 +343,7 @@ def _load(target: Login, file: FileIO, before: str, after: list[str]) -> None:
             raise _not_whole(file.name, complaint.decode(errors="replace"))
         _finish(sql)
         if reader.returncode:
-            raise UsageError("pg_restore was ended early, so nothing was changed: try again")
+            raise Untouched("pg_restore was ended early, so nothing was changed: try again")
 
 
 def _partial(path: Path) -> Path:
@@ -397,7 +459,7 @@ def _read(folder: Path, file: FileIO, into: Any, *more: str) -> subprocess.Popen
 
 
 def _not_whole(path: object, why: str) -> UsageError:
-    return UsageError(f"{path} is not a whole backup, so nothing was changed: {why.strip()}")
+    return Untouched(f"{path} is not a whole backup, so nothing was changed: {why.strip()}")
 
 
 def _login(config: Config, target_session_attrs: str = "any", **server: str) -> Login:

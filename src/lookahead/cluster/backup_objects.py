@@ -13,7 +13,7 @@ from contextlib import suppress
 from functools import partial
 from io import FileIO
 from itertools import islice
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgpack
 import psycopg
@@ -28,6 +28,12 @@ from lookahead.store.objects import Unavailable, put_and_check
 _OBJECTS_AT_ONCE = 32
 _READ_BYTES = 8 << 20
 _OFFSET_BYTES = 8
+_NAMED = f"""
+    SELECT * FROM (
+        SELECT id, object FROM lookahead.runs UNION ALL SELECT hash, object FROM lookahead.bundles
+        UNION ALL SELECT run, object FROM lookahead.packs
+    ) named WHERE starts_with(object, '{Bucket.place}_')
+"""
 
 
 class Copier:
@@ -73,6 +79,17 @@ class Copier:
             if not self._is_down:
                 self.trouble = f"the bucket has lost or changed the object {name}: put it back, or delete {run}"
         return listed
+
+
+def survey(config: Config, store: psycopg.Connection[Any]) -> Copier:
+    """Read every object in the bucket that a store names, to find what is `lacking`."""
+    copier, named = Copier(config), store.execute(_NAMED).fetchall()
+    try:
+        with FileIO(os.devnull, "w") as nowhere:
+            asyncio.run(copier.append(iter(named), nowhere))
+    except UsageError as error:
+        copier.lacking, copier.trouble = {owner for owner, _ in named}, str(error)
+    return copier
 
 
 async def hold_volumes(config: Config, conninfo: str) -> None:

@@ -14,7 +14,7 @@ import os
 import shutil
 import tarfile
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -30,8 +30,14 @@ _OTHER_CHAINS = 2
 class About(msgspec.Struct, frozen=True):
     version: int = _VERSION
     needs: str = ""  # The copy is not usable without the log up to this file.
-    lineage: str = ""  # As in the store's table `version`. These two only decide which chains are kept.
+    lineage: str = ""  # As in the store's table `version`.
     has_runs: bool = False
+    confirmed: tuple[str, int] | None = None  # A file of its log and a length, up to which a standby had it too.
+    fate: Literal["", "continued", "lost"] = ""  # Whether the store still had that when the next chain began.
+
+    def may_have_more(self, lineage: str | None) -> bool:
+        """Tell whether a restore of this lineage, or of any, should look at it. A growing chain's label may lag."""
+        return self.fate == "" or (self.fate == "lost" and (not lineage or self.lineage in ("", lineage)))
 
 
 class Chain(NamedTuple):
@@ -111,19 +117,21 @@ class Chains:
         histories = [path for path in chain.log.glob("*.history") if int(path.stem, 16) <= place_of(last)[1]]
         for path in [*histories, *(path for path in chain.segments() if place_of(path) <= place_of(last))]:
             os.link(path, self._draft.log / path.name)
-        return self._publish(chain.about())
+        return self._publish(msgspec.structs.replace(chain.about(), confirmed=None, fate=""))
 
     def prune(self) -> None:
         """Delete the chains that are not needed.
 
-        A store that has lost its disks starts again under a new lineage. The chain of the old one is then all that is
-        left of it, so the newest chains of other lineages stay too, and first those that had runs.
+        A store that has lost its disks starts again under a new lineage, and one that gets old disks back under the
+        same. The chain of the lost store is then all that is left of it, so the newest such chains stay too, and first
+        those that had runs.
         """
         abouts = {chain: chain.about() for chain in self.newest_first()}
         lineage = next(iter(abouts.values())).lineage
         own = [chain for chain, about in abouts.items() if about.lineage == lineage]
         latest = {about.lineage: chain for chain, about in reversed(abouts.items()) if about.lineage != lineage}
-        others = sorted(latest.values(), key=lambda chain: (abouts[chain].has_runs, chain.folder), reverse=True)
+        lost = {*latest.values(), *(chain for chain, about in abouts.items() if about.fate == "lost")}
+        others = sorted(lost, key=lambda chain: (abouts[chain].has_runs, chain.folder), reverse=True)
         for chain in abouts.keys() - {*own[:_OWN_CHAINS], *others[:_OTHER_CHAINS]}:
             self.discard_draft()
             chain.folder.rename(self._draft.folder)  # First, so that half a chain is never taken for one.

@@ -1,7 +1,8 @@
 """Restores the store to the end of its archive, and repairs it from there.
 
-A chain of the archive is replayed in a scratch server, which is then dumped and loaded as any backup is. Runs that a
-backup has and the archive's end lacks were deleted since, and are added to the scratch server first.
+A chain of the archive, which `sources` chooses, is replayed in a scratch server. `merging` adds what only a backup has,
+and that server is then dumped and loaded as any backup is. The store that this replaces is saved to a file first. That
+file stays unless the restored store has all of it, and a later restore refuses to pass it over.
 
 No commit waits for the archive, so by itself it cannot tell a store that died from one that went on without it. Only
 the gateways know. So the archive counts as whole only if it has seen every gateway leave, and none of their disks has
@@ -10,148 +11,200 @@ a later mark. Otherwise each unfinished run has to be settled.
 
 from __future__ import annotations
 
+import math
+import os
 import tempfile
+import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 from typing import Any
 
 import psycopg
 
-from lookahead.cluster import backup, programs, repair
-from lookahead.cluster.chains import Chain, Chains, chains_in
+from lookahead.cluster import backup, backup_objects, layout, merging, repair, sources
+from lookahead.cluster.chains import chains_in
 from lookahead.cluster.control import Report, is_here
-from lookahead.cluster.run_copies import copy_runs
-from lookahead.cluster.scratch import Scratch, replayed
+from lookahead.cluster.holdings import Holdings, runs_that_need, some
+from lookahead.cluster.scratch import Scratch
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.parking import moment
 from lookahead.store import memory
 from lookahead.store.base import Kind
-from lookahead.store.schema import Schema
 
 _LINEAGE = "SELECT to_jsonb(v) ->> 'lineage' FROM lookahead.version v"
-_LAST_MARK = "SELECT coalesce(max(at), 0) FROM marks"
-_PROGRESS = """
-    SELECT id, epoch, coalesce(rows, 0) + coalesce(sealed_rows, 0), state = 'finished'
-    FROM runs LEFT JOIN sizes ON run = id
-"""
 _DEEDS = f"""
     SELECT id, base, state = 'finished', (SELECT count(*) FROM records WHERE run = id AND kind = {Kind.INTENT:d})
     FROM runs WHERE id = ANY (%s)
 """
 _BACKUP = "backup"  # The scratch server's second database.
+_REPLACED = "lookahead-replaced-{}.backup"
 _SETTLE = "Unfinished runs are parked until you settle them, and unfinished batches are stopped."
 
 
-def restore(config: Config, file: Path | None, replace: bool, source: Path | None, report: Report) -> None:
-    """Restore from the archive, a backup, or both. `source` is a chain to use in place of the archive's newest."""
-    lineage = backup.check(config, file) if file else None
-    backup.check_target(config, replace)
-    chains = [_chain_at(source)] if source else _chains_here(config)
-    if file and not lineage and not source:
-        if chains:
-            report(f"{file} is from an earlier release, so the archive is not used. Leave it out to use the archive.")
-        chains = []
-    for chain in chains:
-        with _replayed_store(chain, None if source else lineage) as scratch:
-            if scratch is None:
+class Restore:
+    """One use of `cluster restore`."""
+
+    def __init__(self, config: Config, replace: bool, report: Report, workplace: Path | None = None) -> None:
+        """`workplace` gets the replaced store, and copies of the archive while they are looked at."""
+        self._config, self._replace, self._report = config, replace, report
+        archives = (node.data for node in config.of_role("archive") if is_here(node) and os.path.isdir(node.data))
+        self._workplace = workplace or Path(next(archives, Path(config.folder, "data")))
+
+    def from_file_alone(self, file: Path) -> None:
+        with self._turn():
+            backup.check(self._config, file)
+            backup.check_target(self._config, self._replace)
+            self._load_file(file, f"Restored {file}, and nothing that came after it.")
+
+    def from_all_sources(self, file: Path | None, chain: Path | None) -> None:
+        """Restore from the archive, a backup, or both. A `chain` is used in place of the archive's fullest."""
+        config = self._config
+        lineage = backup.check(config, file) if file else None
+        backup.check_target(config, self._replace)
+        choice = sources.named(config, chain, lineage) if chain else sources.fullest(config, lineage, self._workplace)
+        with self._turn(), choice as served:
+            if served and file and not (lineage or chain):
+                raise UsageError(
+                    f"{file} is from an earlier release, and {served.source.name} has runs, so nothing was changed: "
+                    "add --backup-only for the file, leave it out for the archive, or add that --chain for both"
+                )
+            if served and (file is None or self._goes_past(served, file, chain is not None)):
+                if chain is None:
+                    self._check_replaced_stores(served, file)
+                return self._load_chain(served, file)
+            if file is None:
+                raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file")
+            self._load_file(file, f"Restored {file}. No archive has what came after it.")
+
+    @contextmanager
+    def _turn(self) -> Iterator[None]:
+        try:
+            self._workplace.mkdir(0o700, exist_ok=True)
+            (turn := self._workplace / ".lookahead-turn.lock").touch()
+        except OSError as error:
+            raise UsageError(f"cannot write in {self._workplace} ({error.strerror}): give a --work-dir") from None
+        with layout.locked(turn):
+            yield
+
+    def _goes_past(self, served: sources.Served, file: Path, is_named: bool) -> bool:
+        """Load a backup beside a chain's end, and tell whether to take the latter. Refuse if each has more."""
+        _load_beside(file, served.scratch, _BACKUP)
+        with served.scratch.connect(_BACKUP) as saved:
+            archived, backed_up = served.holdings, Holdings.of(saved)
+        only_in_file, only_in_chain = archived.lacks(backed_up), backed_up.lacks(archived)
+        if (backed_up.last_mark, bool(only_in_file)) > (archived.last_mark, False):  # Marks are half a second apart.
+            if not only_in_chain or not (is_named or served.source.chain.about().fate == "lost"):
+                return False  # The archive node was down by the time of the backup.
+        elif behind := _runs_set_back(served.scratch):
+            raise UsageError(
+                f"an earlier restore has set back {some(behind)} in the archive, and {file} has "
+                "more, so nothing was changed: add --backup-only for the file, or leave it out for the archive"
+            )
+        # A run's rows may become fewer, so only its attempts and its end count here.
+        if further := [
+            run for run in only_in_file if backed_up.runs[run][:3] > archived.runs.get(run, (math.inf,))[:3]
+        ]:
+            raise UsageError(
+                f"{file} has more of {some(further)} than {served.source.name}, so nothing was changed: "
+                "add --backup-only for the file, or leave it out for the archive"
+            )
+        return True
+
+    def _check_replaced_stores(self, served: sources.Served, file: Path | None) -> None:
+        for number, replaced in enumerate(sorted(self._workplace.glob(_REPLACED.format("*")))):
+            if file and replaced.samefile(file):
                 continue
-            with scratch.connect() as past:
-                past.execute(Schema().program.encode())
-            if file:
-                _load_beside(file, scratch)
-                if _backup_is_later(scratch):
-                    break
-                if behind := _runs_set_back(scratch):
+            _load_beside(replaced, served.scratch, database := f"replaced{number}")
+            with served.scratch.connect(database) as earlier:
+                if runs := served.holdings.lacks(Holdings.of(earlier)):
                     raise UsageError(
-                        f"an earlier restore has set back {', '.join(behind[:10])} in the archive, and {file} has "
-                        "more, so nothing was changed: add --backup-only for the file, or leave it out for the archive"
+                        f"an earlier restore replaced a store that had more of {some(runs)}, so nothing was changed: "
+                        f"restore {replaced} with --backup-only to get that store back, or move that file away"
                     )
+
+    def _load_file(self, file: Path, outcome: str) -> None:
+        with self._keeping_what_is_replaced(outcome, is_whole=False):
+            backup.load_checked(self._config, file, self._replace)
+
+    def _load_chain(self, served: sources.Served, file: Path | None) -> None:
+        config, scratch, chain = self._config, served.scratch, served.source.chain
+        with scratch.connect() as past:
+            [(ended,)] = past.execute("SELECT extract(epoch FROM pg_last_xact_replay_timestamp())::float8")
+            is_whole = _is_whole(config, past)
+            beside, lineage = chains_in(chain.folder.parent), chain.about().lineage
+            older = [other for other in beside if other < chain and other.about().lineage == lineage]
+            if damaged := repair.repair(past, [chain, *older])[1]:
+                raise UsageError(
+                    f"the archive has lost a part of {some(damaged)}, so nothing was changed: "
+                    "restore a backup with --backup-only"
+                )
+            if file:
                 backup.restore_objects(config, file)
-            return _restore_from(config, chain, scratch, file is not None, replace, report)
-    if file is None:
-        raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file alone")
-    backup.restore(config, file, replace)
-    report(f"Restored {file}. No archive has what came after it. {_SETTLE}")
+                with scratch.connect(_BACKUP) as saved:
+                    merging.replace_lost_objects(saved, past, backup_objects.survey(config, past).lacking)
+                    merging.add_deleted_runs(saved, past)
+        outcome = f"Restored to the end of {served.source.name}{f', at {moment(ended)}' if ended else ''}."
+        with tempfile.TemporaryFile(dir=chain.folder.parent, buffering=0) as dumped:
+            assert isinstance(dumped, FileIO)
+            backup.dump(backup.Login.of(scratch.conninfo()), dumped)
+            with self._keeping_what_is_replaced(outcome, is_whole):
+                backup.load(config, dumped, self._replace, is_whole, "a backup and " * bool(file) + "the archive")
 
-
-def restore_backup_only(config: Config, file: Path, replace: bool, report: Report) -> None:
-    backup.restore(config, file, replace)
-    report(f"Restored {file}, and nothing that came after it. {_SETTLE}")
+    @contextmanager
+    def _keeping_what_is_replaced(self, outcome: str, is_whole: bool) -> Iterator[None]:
+        """Save the store before it is replaced, and afterwards report all that the restored one lacks."""
+        path = self._workplace / _REPLACED.format(f"{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(2).hex()}")
+        before, is_saved = None, False
+        try:
+            is_saved = backup.save_replaced(self._config, path)
+        except backup.Damaged as error:
+            self._report(f"The store that is replaced is too damaged to be saved: {error}")
+        with suppress(psycopg.Error), backup.connect(self._config) as store:  # It may be damaged, or of an old release.
+            before = Holdings.of(store)
+        try:
+            yield
+        except backup.Untouched:
+            path.unlink(missing_ok=True)
+            raise
+        try:
+            with backup.connect(self._config) as store:
+                objects = backup_objects.survey(self._config, store)
+                unreadable = runs_that_need(store, objects.lacking)
+                dropped = Holdings.of(store).without(unreadable).lacks(before) if before else []
+        except psycopg.OperationalError as error:
+            raise UsageError(f"the store failed before the restore could be checked, so try again: {error}") from None
+        is_complete = is_whole and not (unreadable or dropped)
+        self._report(" ".join([outcome, *["Nothing is missing."] * is_complete, *[_SETTLE] * (not is_whole)]))
+        if unreadable:
+            self._report(f"All or part of {some(unreadable)} cannot be read, since {objects.trouble}.")
+        if lost := set(dropped).difference(unreadable):
+            self._report(f"The replaced store had more of {some(lost)}.")
+        if is_complete and before:
+            path.unlink(missing_ok=True)
+        elif is_saved:
+            self._report(f"To undo this, restore {path} with --backup-only. Otherwise delete that file.")
 
 
 def repair_store(config: Config) -> tuple[list[str], list[str]]:
     """Return the runs that were repaired, and those that are still damaged."""
-    if not (chains := _chains_here(config)):
+    if not (chains := sources.chains_here(config)):
         raise UsageError("there is no archive to repair the store from: restore a backup, or delete the damaged runs")
     try:
-        with psycopg.connect(config.conninfo(), autocommit=True, target_session_attrs="primary") as store:
+        with backup.connect(config) as store:
             [(lineage,)] = store.execute(_LINEAGE)
-            return repair.repair(store, [chain for chain in chains if chain.about().lineage == lineage])
+            return repair.repair(store, [chain for chain in chains[0] if chain.about().lineage == lineage])
     except psycopg.Error as error:
         raise UsageError(f"the store failed during the repair, so try again: {error}") from None
 
 
-def _chains_here(config: Config) -> list[Chain]:
-    """List the chains on this machine, starting with the one that was last written to."""
-    nodes = config.of_role("archive")
-    if nodes:
-        programs.forget_outside_settings()
-    chains = max((Chains(node).newest_first() for node in nodes), key=_last_write, default=[])
-    if nodes and not chains and not any(map(is_here, nodes)):
-        raise UsageError(
-            f"the archive is on {nodes[0].host}: run this there. If it is lost, restore a backup with --backup-only"
-        )
-    return chains
-
-
-def _last_write(chains: list[Chain]) -> float:
-    return max((segment.stat().st_mtime for chain in chains[:1] for segment in chain.segments()[-1:]), default=0)
-
-
-def _chain_at(folder: Path) -> Chain:
-    if not ((chain := Chain(folder.resolve())).base.is_file() and chain.log.is_dir()):
-        raise UsageError(f"{folder} is no chain of an archive: name one of the numbered folders in its `chains`")
-    return chain
-
-
-@contextmanager
-def _replayed_store(chain: Chain, lineage: str | None) -> Iterator[Scratch | None]:
-    """Give the chain's end if that is a store of this lineage, or with no lineage, if it is a store with runs."""
-    with ExitStack() as serving:
-        try:
-            scratch = serving.enter_context(replayed(chain, name="restore"))
-        except UsageError as error:
-            raise UsageError(
-                f"{error}\nNothing was changed. If that disk is full, copy the chain to another and give the copy as "
-                "--chain. If the chain is damaged, give an older one, or restore a backup with --backup-only"
-            ) from None
-        with scratch.connect() as past:
-            fits = bool(past.execute("SELECT 1 WHERE to_regclass('lookahead.runs') IS NOT NULL").fetchall())
-            if fits and lineage:
-                fits = past.execute(_LINEAGE).fetchall() == [(lineage,)]
-            elif fits:
-                fits = bool(past.execute("SELECT 1 FROM lookahead.runs LIMIT 1").fetchall())
-        yield scratch if fits else None
-
-
-def _load_beside(file: Path, scratch: Scratch) -> None:
-    """Load a backup into a second database of the scratch server."""
+def _load_beside(file: Path, scratch: Scratch, database: str) -> None:
+    """Load a backup into another database of the scratch server."""
     with scratch.connect() as past:
-        past.execute(f"CREATE DATABASE {_BACKUP} TEMPLATE template0")
-    backup.load_aside(file, backup.Login.of(scratch.conninfo(_BACKUP)))
-
-
-def _backup_is_later(scratch: Scratch) -> bool:
-    """Tell whether the backup was taken after the archive's end, as it is if the archive node was down by then."""
-    with scratch.connect() as past, scratch.connect(_BACKUP) as saved:
-        archived, backed_up = (store.execute(_LAST_MARK).fetchall() for store in (past, saved))
-        if archived != backed_up:
-            return backed_up > archived
-        reached = {run: progress for run, *progress in past.execute(_PROGRESS)}  # Marks are half a second apart.
-        return any(progress > reached.get(run, progress) for run, *progress in saved.execute(_PROGRESS))
+        past.execute(f"CREATE DATABASE {database} TEMPLATE template0".encode())
+    backup.load_aside(file, backup.Login.of(scratch.conninfo(database)))
 
 
 def _runs_set_back(scratch: Scratch) -> list[str]:
@@ -165,29 +218,6 @@ def _runs_set_back(scratch: Scratch) -> list[str]:
         return sorted(run for run, *deeds in saved.execute(_DEEDS, [runs]) if deeds > reached[run])
 
 
-def _restore_from(
-    config: Config, chain: Chain, scratch: Scratch, has_backup: bool, replace: bool, report: Report
-) -> None:
-    with scratch.connect() as past:
-        [(ended,)] = past.execute("SELECT extract(epoch FROM pg_last_xact_replay_timestamp())::float8")
-        is_whole = _is_whole(config, past)
-        beside, lineage = chains_in(chain.folder.parent), chain.about().lineage
-        older = [other for other in beside if other < chain and other.about().lineage == lineage]
-        if damaged := repair.repair(past, [chain, *older])[1]:
-            raise UsageError(
-                f"the archive has lost a part of {', '.join(damaged[:10])}, so nothing was changed: "
-                "restore a backup with --backup-only"
-            )
-        if has_backup:
-            _add_deleted_runs(scratch, past)
-    with tempfile.TemporaryFile(dir=chain.folder.parent, buffering=0) as dumped:
-        assert isinstance(dumped, FileIO)
-        backup.dump(backup.Login.of(scratch.conninfo()), dumped)
-        backup.load(config, dumped, replace, is_whole, "a backup and the archive" if has_backup else "the archive")
-    end = f", at {moment(ended)}" if ended else ""
-    report(f"Restored to the end of {chain.folder}{end}. {'Nothing is missing.' if is_whole else _SETTLE}")
-
-
 def _is_whole(config: Config, past: psycopg.Connection[Any]) -> bool:
     """Tell whether no gateway can have saved anything after the archive's end."""
     if past.execute("SELECT 1 FROM gateways WHERE state <> 'dead'").fetchall():
@@ -195,10 +225,3 @@ def _is_whole(config: Config, past: psycopg.Connection[Any]) -> bool:
     archived = dict(past.execute("SELECT gateway, at FROM marks").fetchall())
     on_disk = {node.name: memory.last_mark(node.data) if is_here(node) else 0 for node in config.of_role("gateway")}
     return all(0 < mark <= archived.get(name, 0) for name, mark in on_disk.items())
-
-
-def _add_deleted_runs(scratch: Scratch, past: psycopg.Connection[Any]) -> None:
-    with scratch.connect(_BACKUP) as older, past.transaction():
-        older.execute("UPDATE runs SET batch = NULL, batch_row = NULL WHERE batch IS NOT NULL")  # Their rows are gone.
-        present = {run for (run,) in past.execute("SELECT id FROM runs")}
-        copy_runs(older, past, [run for (run,) in older.execute("SELECT id FROM runs") if run not in present])

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 import psycopg
 from psycopg.conninfo import make_conninfo
 
-from lookahead.cluster import layout, programs, settings
+from lookahead.cluster import layout, log_files, programs, settings
 from lookahead.cluster.chains import Chain
 from lookahead.cluster.log_files import PARTIAL, place_of
 from lookahead.core import disk
@@ -58,12 +58,26 @@ def replayed(chain: Chain, until: int | None = None, name: str = "scratch") -> I
         pgdata = Path(tempfile.mkdtemp(prefix=prefix, dir=beside))
         folder = os.open(pgdata, os.O_RDONLY)  # A socket's path must be short, which this makes it.
         try:
+            goal = log_files.last_whole_record(chain.log).lsn if until is None else START
             _unpack(chain, pgdata, until)
             with _serving(chain, pgdata, Scratch(f"/proc/{os.getpid()}/fd/{folder}")) as scratch:
+                _check_reached(chain, scratch, goal)
                 yield scratch
         finally:
             os.close(folder)
             shutil.rmtree(pgdata, ignore_errors=True)
+
+
+def _check_reached(chain: Chain, scratch: Scratch, goal: int) -> None:
+    with scratch.connect() as past:
+        [(reached, size)] = past.execute(
+            "SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint, bytes_per_wal_segment FROM pg_control_init()"
+        )
+    if reached < goal:
+        raise UsageError(
+            f"{chain.log} goes on after its file *{reached >> 32:08X}{(reached & 0xFFFFFFFF) // size:08X}, where it is "
+            "damaged or has a gap. To use what comes before, delete that file and all later ones in a copy of the chain"
+        )
 
 
 def _unpack(chain: Chain, pgdata: Path, until: int | None) -> None:

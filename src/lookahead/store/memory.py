@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 _MARK_SECONDS = 0.5
 _PATIENCE_SECONDS = 30.0  # For which a submit waits for the other gateways.
 _LONGEST_LIST = 32 << 20  # Bytes, for about 500,000 ids. The list before it is kept too.
+_LAG = 30_000_000  # Microseconds by which a live gateway's mark, or its disk, may be behind.
 _WENT_BACK = "went back in time, as after a restore or the return of old disks"
 _MARK = """
     INSERT INTO marks VALUES (%(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1))
@@ -58,7 +59,8 @@ def new_boot(gateway: str) -> str:
 def await_gateways(names: Collection[str]) -> str:
     """A statement for a restore. A mark with no boot is that of a gateway which has not been here since."""
     rows = ", ".join(f"(convert_from(decode('{name.encode().hex()}', 'hex'), 'UTF8'), '', 0)" for name in names)
-    return f"INSERT INTO marks VALUES {rows} ON CONFLICT (gateway) DO UPDATE SET boot = ''" if rows else ""
+    named = f"INSERT INTO marks VALUES {rows} ON CONFLICT (gateway) DO UPDATE SET boot = ''" if rows else ""
+    return f"UPDATE marks SET boot = '' WHERE at > (SELECT max(at) FROM marks) - {_LAG}; {named}"
 
 
 def last_mark(folder: str) -> int:
@@ -73,6 +75,7 @@ class Memory:
         self._store, self._lane = store, Lane(store.primary, pool=store.primary.for_runs)
         self._names = {"name": boot.partition("/")[0], "boot": boot}
         self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
+        self._first = Path(folder, "first-mark")  # The lists have every id since then.
         self._gateways, self._awaited = set(gateways), set[str]()
         self._last = last_mark(folder)
 
@@ -80,7 +83,14 @@ class Memory:
         """Call once the store has its tables, and before anything else uses it."""
         self._store.primary.on_found = self._compare
         await self._compare(self._lane.run)
+        gone = "SELECT 1 FROM marks WHERE boot = '' AND gateway <> ALL (%s)"
+        if await self._lane.run(gone, [[*self._gateways, self._names["name"]]]):  # They will never say what they know.
+            await self._lane.run(rollback.doubt_waiting_rows(_WENT_BACK), None)
+        is_new = not self._last
         await self._leave_mark()
+        if is_new:
+            with suppress(OSError):
+                self._first.write_text(str(self._last))
 
     async def keep(self) -> None:
         syncing = None
@@ -107,6 +117,8 @@ class Memory:
         with suppress(OSError), self._ids.open("a") as ids:
             ids.write(f"\n{json.dumps([self._last, run, base])}")
             if ids.tell() > _LONGEST_LIST:
+                if self._older_ids.exists():
+                    self._first.write_text(str(self._older_ids.stat().st_mtime_ns // 1000))
                 self._ids.replace(self._older_ids)
 
     async def _leave_mark(self) -> None:
@@ -125,7 +137,7 @@ class Memory:
             file.write(f"{mark:20}")
 
     def _sync(self) -> None:
-        for path in self._older_ids, self._ids, self._mark, self._mark.parent:
+        for path in self._older_ids, self._ids, self._first, self._mark, self._mark.parent:
             with suppress(OSError):
                 disk.sync(path)
 
@@ -139,12 +151,21 @@ class Memory:
         bases = await asyncio.to_thread(self._accepted_since, kept)
         known, values = "SELECT * FROM unnest(%s::text[], %s::int[])", [list(bases), list(bases.values())]
         await execute(rollback.remember_lost(_WENT_BACK, known), values)
-        if kept >= last:
-            return
-        log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
-        await execute(rollback.stop_batches(_WENT_BACK), None)
-        await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
-        await execute(_MARK, self._names | {"last": last})
+        if kept < last:
+            log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
+            await execute(rollback.stop_batches(_WENT_BACK), None)
+            await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
+        if not self._knows_all_since(kept):
+            await execute(rollback.doubt_waiting_rows(_WENT_BACK), None)
+        if kept < last:
+            await execute(_MARK, self._names | {"last": last})
+
+    def _knows_all_since(self, mark: int) -> bool:
+        """Tell whether this disk was here at the time of a mark, and is no copy from before it."""
+        first = 0
+        with suppress(OSError, ValueError):
+            first = int(self._first.read_text())
+        return self._last > 0 and first <= mark <= self._last + _LAG
 
     def _accepted_since(self, mark: int) -> dict[str, int]:
         bases: dict[str, int] = {}

@@ -38,31 +38,45 @@ def fail_unfinished(cause: str, until: float) -> str:
     reason = f"the store {cause}. {_MAY_REPEAT}"
     ending = _literal(Ending(1, None, {"error": f"{reason}. To go on all the same, resume it and then settle it"}))
     return (
-        f"UPDATE runs SET state = 'failed', ended = now(), doubt = NULL, ending = {ending}, "
+        f"UPDATE runs SET {_stop_as('failed', ending)}, "
         f"lost_record = {_doubt(reason)} WHERE {_MAY_GO_ON} AND lost_record IS NULL "
         f"AND greatest((changes -> -1 -> 0)::numeric, extract(epoch FROM greatest(submitted, ended))) <= {until}"
     )
 
 
 def park_unfinished(cause: str) -> str:
-    """A statement that parks every run that could be resumed. `cause` completes "the store"."""
+    """A statement that parks every active run, and any other once it is resumed. `cause` completes "the store"."""
     ending = _doubt(f"the store {cause}. {_MAY_REPEAT}")
-    return (
-        f"UPDATE runs SET state = 'parked', ended = now(), doubt = NULL, ending = {ending}, lost_record = {ending} "
-        f"WHERE {_MAY_GO_ON}"
-    )
+    return f"UPDATE runs SET {_stop_as('parked', ending)}, lost_record = {ending} WHERE {_MAY_GO_ON}"
+
+
+def _stop_as(state: str, ending: str) -> str:
+    """Assignments that stop a run. One that was cancelled, has failed or has passed a limit still says so."""
+    values = {"state": f"'{state}'", "ended": "now()", "doubt": "NULL", "ending": ending}
+    choice = "{0} = CASE WHEN state IN ('queued', 'running', 'parked') THEN {1} ELSE {0} END"
+    return ", ".join(choice.format(column, value) for column, value in values.items())
 
 
 def stop_batches(cause: str) -> str:
     """A statement that stops every batch that could start a row, since one that seems to be waiting may have run.
 
-    That includes a batch that seems cancelled, which may have been resumed.
+    A batch that seems cancelled stays so, but it may have been resumed.
     """
     reason = f"the store {cause}, so rows that seem not to have started may have run".replace("'", "''")
     return f"""
-        UPDATE batches SET state = 'stopped', reason = '{reason}', ended = now()
+        UPDATE batches SET state = CASE state WHEN 'cancelled' THEN state ELSE 'stopped' END, reason = '{reason}',
+            ended = now(), has_gone_back = true
         WHERE state = 'running' OR state IN ('stopped', 'cancelled')
             AND EXISTS (SELECT FROM batch_rows WHERE batch = name AND state = 'waiting')
+    """
+
+
+def doubt_waiting_rows(cause: str) -> str:
+    """A statement for when nothing can tell which rows of those batches have run. Each will park as it is started."""
+    reason = f"the store {cause}, and a gateway's disk was lost, so this row may have run. Going on would run it again"
+    return f"""
+        INSERT INTO forgotten SELECT batch || '.' || number, {_doubt(reason)} FROM batch_rows
+        WHERE run IS NULL AND batch IN (SELECT name FROM batches WHERE has_gone_back) ON CONFLICT DO NOTHING
     """
 
 
