@@ -79,3 +79,27 @@ async def test_a_copy_follows_its_chain_and_outlasts_its_disk(config, tmp_path):
     assert (fetched.base.read_text(), (fetched.log / end.name).read_text()) == ("base 2", "some more")
     with pytest.raises(UsageError, match="name a new folder"):
         await archive_copy.fetch(config, fetched.folder)
+
+
+@pytest.mark.parametrize("lacks", ["the end of a file", "a file", "a chain"])
+async def test_an_old_disk_leaves_the_fuller_copy_whole_and_within_reach(config, tmp_path, lacks):
+    chains, old = Chains(config.node("archive1")), tmp_path / "snapshot"
+    (chain := Chain(chains.folder / "000001")).log.mkdir(parents=True)
+    chain.base.write_text("base")
+    chain.describe(About(has_runs=True))
+    (chain.log / f"{1:024}.partial").write_text("early")
+    await archive_copy.Uploader(config, chains).upload()
+    shutil.copytree(chains.folder.parent, old)
+    later = Chain(shutil.copytree(chain.folder, chains.folder / "000002")) if lacks == "a chain" else chain
+    (end := later.log / f"{1 + (lacks == 'a file'):024}.partial").write_text("early and late")
+    await archive_copy.Uploader(config, chains).upload()
+    assert not await archive_copy.beyond(config, chains.newest_first(), None)
+    shutil.rmtree(chains.folder.parent)
+    old.rename(chains.folder.parent)
+    await archive_copy.Uploader(config, chains).upload()
+
+    [fuller] = await archive_copy.beyond(config, chains.newest_first(), None)
+    with pytest.raises(UsageError, match=fuller):
+        await archive_copy.fetch(config, tmp_path / "chain")
+    await archive_copy.fetch(config, tmp_path / "chain", fuller)
+    assert (tmp_path / "chain/log" / end.name).read_text() == "early and late"

@@ -1,9 +1,10 @@
 """A backup is whole though tables are emptied around it, and a restore takes no object from a store that needs it."""
 
 import asyncio
+import os
 from contextlib import closing
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from support.buckets import BucketServer, as_toml, client_of, names_in
@@ -11,16 +12,20 @@ from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.stores import joined
 
-from lookahead.cluster import backup, layout
+from lookahead.cluster import backup, backup_objects, layout, merging
+from lookahead.cluster.recovery import Restore
 from lookahead.core.api import NoBundle
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.core.sealing import Seal
 from lookahead.gateway.bundles import Bundles
-from lookahead.store import folders
+from lookahead.store import compactor, folders
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
+from lookahead.store.files import Files
+from lookahead.store.objects import Unavailable
+from lookahead.store.packs import Packs
 from lookahead.store.primary import Lane
 from lookahead.store.sealer import Sealer
 from lookahead.store.sweeper import Sweeper
@@ -50,6 +55,10 @@ def new_config(servers, tmp_path):
 
 def opened(config):
     return joined(config.conninfo(), "one", *config.data_keys("records"), bucket=Bucket(config.object_store))
+
+
+def open_channel():
+    return Mock(closed=asyncio.Future(), mark=None)
 
 
 async def seal(store, run):
@@ -124,5 +133,108 @@ async def test_a_runner_is_answered_though_the_bucket_does_not_give_its_folder(n
         await store.replace_bundle(JOB.bundle, key.close(JOB.bundle, b"folder"))
         await folders.move_idle(store, Lane(store.primary), key, 0, WEEK)
         client_of(config.object_store).delete(names_in(config.object_store))
-        await Bundles(store, bytes(32)).send(channel := Mock(), JOB.bundle, [JOB.bundle])
+        await Bundles(store, bytes(32)).send(channel := open_channel(), JOB.bundle, [JOB.bundle])
         channel.send.assert_called_once_with((JOB.bundle, None))
+
+
+async def test_a_run_and_a_folder_whose_objects_are_lost_come_from_the_backup_or_are_named(new_config, tmp_path):
+    live, saved, file, key = new_config("live"), new_config("saved"), tmp_path / "backup", Seal(bytes(32))
+    async with opened(live) as store:
+        store.cipher.is_on = True
+        await store.replace_bundle(JOB.bundle, folder := key.close(JOB.bundle, b"folder"))
+        await store.queue.submit("run", JOB, {}, take=True)
+        await store.write([Batch("run", 1, ROWS, ending=Ending(0, None, {}))])
+        await asyncio.to_thread(backup.backup, live, file)
+        assert await Sealer(store, Lane(store.primary), 0, WEEK).seal_some()
+        await folders.move_idle(store, Lane(store.primary), key, 0, WEEK)
+        client_of(live.object_store).delete(names_in(live.object_store))
+
+        def restore():
+            assert backup.save_replaced(live, pointers := tmp_path / "pointers")
+            Restore(saved, True, (said := []).append).from_file_alone(pointers)
+            assert "All or part of run cannot be read" in said[1]
+            backup.restore(saved, file, True)
+            with backup.connect(saved) as earlier, backup.connect(live) as past:
+                for each in earlier, past:
+                    each.execute("SET search_path = lookahead")
+                merging.replace_lost_objects(earlier, past, backup_objects.survey(live, past).lacking)
+            backup.backup(live, file)
+
+        await asyncio.to_thread(restore)
+        assert await store.rows("run") == ROWS and await store.bundle(JOB.bundle) == folder
+
+
+async def test_a_cancelled_run_stays_so_and_a_file_alone_reports_no_park(new_config, tmp_path):
+    live, trial, file = new_config("live"), new_config("trial"), tmp_path / "backup"
+    async with opened(live) as store:
+        for run in "cancelled", "queued":
+            await store.queue.submit(run, JOB, {}, take=False)
+        await Lane(store.primary).run("UPDATE runs SET state = id; UPDATE runs SET callback = 'address'", None)
+        await asyncio.to_thread(backup.backup, live, file)
+    await asyncio.to_thread(backup.restore, trial, file, False)
+    async with opened(trial) as store:
+        assert {run.id: run.state for run in await store.runs()} == {"cancelled": "cancelled", "queued": "parked"}
+        lane = Lane(store.primary)
+        assert not await lane.run("SELECT 1 FROM callbacks")
+        assert await lane.run("UPDATE runs SET state = 'queued' WHERE id = state RETURNING state") == [("parked",)]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_a_large_folder_comes_back_only_with_its_parts(new_config, monkeypatch, is_deleted):
+    async with opened(new_config("live")) as store:
+        key, lane = Seal(bytes(32)), Lane(store.primary)
+        await store.replace_bundle(JOB.bundle, key.close(JOB.bundle, b"head"))
+        await store.put_bundle("part", key.close("part", b"part"))
+        await lane.run("INSERT INTO bundle_parts VALUES (%s, 'part')", [JOB.bundle])
+        await folders.move_idle(store, lane, key, 0, WEEK)
+
+        async def read(name, read=store.bundle):
+            data = await read(name)
+            if is_deleted and name == JOB.bundle:
+                await lane.run("DELETE FROM bundles WHERE hash = %s", [name])
+            return data
+
+        monkeypatch.setattr(store, "bundle", read)
+        await folders.with_folder(store, JOB.bundle, lambda: store.queue.submit("run", JOB, {}, take=False), False)
+        assert await lane.run("SELECT object FROM bundle_parts JOIN bundles ON hash = part") == [(None,)]
+
+
+async def test_a_runner_waits_for_a_bucket_that_is_down(new_config, monkeypatch):
+    async with opened(new_config("live")) as store:
+        monkeypatch.setattr(store, "bundle", AsyncMock(side_effect=[Unavailable("it is down"), b"folder"]))
+        await Bundles(store, bytes(32)).send(channel := open_channel(), JOB.bundle, [JOB.bundle])
+        channel.send.assert_called_once_with((JOB.bundle, b"folder"))
+
+
+async def test_a_delete_takes_all_parts_of_a_large_folder(new_config):
+    async with opened(new_config("live")) as store:
+        for part in map(str, range(25)):
+            await store.put_bundle(part, b"part")
+            await (lane := Lane(store.primary)).run("INSERT INTO bundle_parts VALUES (%s, %s)", [JOB.bundle, part])
+        await seal(store, "run")
+        await lane.run("UPDATE bundles SET added = added - interval '2 minutes'")
+        await Cleanup(store, list).delete("run")
+        assert not await lane.run("SELECT hash FROM bundles")
+
+
+async def test_a_volume_gives_back_the_room_of_the_runs_that_have_left_it(new_config):
+    async with joined(new_config("live").conninfo()) as store:
+        packs, lane = Packs(store, WEEK), Lane(store.primary)
+        for run, size in ("expired", 12 << 20), ("cancelled", 3 << 20):
+            await store.queue.submit(run, JOB, {}, take=False)
+            await packs.put(run, 1, "pack", data := os.urandom(size))
+        await lane.run("DELETE FROM runs WHERE id = 'expired'; UPDATE volumes SET until = now()", None)
+        await Sweeper(store, lane, WEEK).sweep()
+        async with asyncio.timeout(120):
+            while (await lane.run("SELECT pg_relation_size('objects_' || id) FROM volumes"))[0][0] > 4 << 20:
+                await compactor.compact(store.primary, lane)
+                await asyncio.sleep(0.2)
+        assert await packs.get("cancelled", "pack") == data
+
+
+async def test_kept_files_stay_rows_while_a_gateway_cannot_read_packs(new_config):
+    conninfo = new_config("live").conninfo()
+    async with joined(conninfo) as store, joined(conninfo, f"older/s{'0' * 15}") as older:
+        await store.queue.submit("run", JOB, {}, take=False)
+        await Files(store.primary, packs=Packs(store, WEEK)).put("run", 1, 9, b"piece")
+        assert await Files(older.primary).get("run", 1, 9) == b"piece"

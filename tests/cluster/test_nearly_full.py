@@ -14,13 +14,16 @@ from support.stores import joined
 from lookahead.cluster import layout
 from lookahead.cluster.rules import Replica
 from lookahead.cluster.store import StoreNode
+from lookahead.core import bundle
+from lookahead.core.api import Refused
 from lookahead.core.packs import PackAnswer, PackRequest
+from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.packs import PackServer
 from lookahead.store.files import Files
 from lookahead.store.packs import NoRoom, Packs
 
 
-async def test_only_a_run_with_large_files_waits_and_it_goes_on_once_there_is_room(tmp_path, caplog):
+async def test_only_a_run_with_large_files_waits_and_it_goes_on_once_there_is_room(tmp_path, caplog, monkeypatch):
     config = layout.create(tmp_path)
     node = StoreNode(config, config.node("store1"))
     await node.session.close()
@@ -39,6 +42,9 @@ async def test_only_a_run_with_large_files_waits_and_it_goes_on_once_there_is_ro
             assert caplog.text.count("run large waits to save its large files") == 1
             await store.queue.submit("small", JOB, {}, take=False)
             await packs.put("small", 1, "first", b"small")
+            with monkeypatch.context() as patched, pytest.raises(Refused, match="nearly full"):
+                patched.setattr(bundle, "read_with_parts", lambda data, name: ([], []))
+                await Bundles(store, bytes(32)).put("shipped", bytes(2 << 20))
 
             await node._postgres.announce_shortage(0)
             await PackServer(packs).answer(channel, request)

@@ -173,13 +173,8 @@ def start(names: tuple[str, ...], folder: Path, wait: bool) -> None:
 def stop(names: tuple[str, ...], folder: Path, timeout: float) -> None:
     """Drain a node: it takes no more work, finishes what it has, and exits."""
     from lookahead.cluster import control
-    from lookahead.cluster.node import pid_of
 
-    config = load(folder)
-    for node in map(config.node, names):
-        if pid_of(config, node) is None and not control.is_here(node):
-            raise UsageError(f"{node.name} belongs on {node.host}, not on this machine: stop it there")
-    control.stop(config, *names, seconds=timeout, report=_tell)
+    control.stop(load(folder), *names, seconds=timeout, report=_tell)
 
 
 @cluster.command("wait")
@@ -268,14 +263,13 @@ def _add_nodes(folder: Path, role: str, number: int, host: str | None, start: bo
 @_patience
 def remove(names: tuple[str, ...], folder: Path, timeout: float) -> None:
     """Drain runners or stop an archive node, and take them out of cluster.toml."""
-    from lookahead.cluster import control, layout
+    from lookahead.cluster import control
 
     config = load(folder)
     for name in names:
         if config.node(name).role not in ("runner", "archive"):
             raise UsageError(f"{name} is not a runner: stop it, edit {config.path} on every machine, and restart them")
-    control.stop(config, *names, seconds=timeout, report=_tell)
-    layout.remove_nodes(config, list(dict.fromkeys(names)))
+    control.remove(config, names, timeout, _tell)
 
 
 @cluster.command()

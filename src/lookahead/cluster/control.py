@@ -57,6 +57,23 @@ def is_here(node: Node) -> bool:
     return True
 
 
+def _of_this_machine(config: Config, names: Sequence[str]) -> list[Node]:
+    """Another machine's node cannot be stopped from here, and starting it would make a second one."""
+    for node in (nodes := [config.node(name) for name in names]):
+        if pid_of(config, node) is None and not is_here(node):
+            raise UsageError(f"{node.name} belongs on {node.host}, not on this machine: start or stop it there")
+    return nodes
+
+
+def remove(config: Config, names: Sequence[str], seconds: float, report: Report) -> None:
+    """Stop nodes and take them out of cluster.toml. One of another machine must be down already."""
+    elsewhere = [node for node in map(config.node, names) if pid_of(config, node) is None and not is_here(node)]
+    states = asyncio.run(_survey(config, [*elsewhere, *config.of_role("gateway")])) if elsewhere else {}
+    gone = {node.name for node in elsewhere if states[node.name] in (SILENT, Health("connecting"))}
+    stop(config, *(name for name in names if name not in gone), seconds=seconds, report=report)
+    layout.remove_nodes(config, list(dict.fromkeys(names)))
+
+
 def up(config: Config) -> None:
     """Start this machine's nodes that are not running, and wait until they are ready. On failure, stop those again."""
     here = [node for node in config.nodes if is_here(node)]
@@ -72,7 +89,7 @@ def up(config: Config) -> None:
 
 def start(config: Config, *names: str, wait: bool = True) -> dict[str, Health]:
     """Start nodes, and wait until each is ready or cannot be for want of other nodes."""
-    nodes = [config.node(name) for name in names]
+    nodes = _of_this_machine(config, names)
     keepers = _launch(config, nodes)
     return _wait_until_ready(config, nodes, keepers, may_be_blocked=True) if wait else {}
 
@@ -84,7 +101,7 @@ def wait(config: Config, *names: str) -> None:
 
 def stop(config: Config, *names: str, seconds: float = math.inf, report: Report | None = None) -> None:
     """Let nodes finish their work and leave. Kill those that take longer than `seconds`."""
-    _stop(config, [config.node(name) for name in names], seconds, report)
+    _stop(config, _of_this_machine(config, names), seconds, report)
 
 
 def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
@@ -105,7 +122,7 @@ def stop_work(config: Config, seconds: float = DRAIN_SECONDS) -> None:
 def restart(config: Config, names: Sequence[str], report: Report, seconds: float) -> None:
     """Restart nodes one at a time, each only while the others are ready, and the store's primary last of the store."""
     running = [node for node in config.nodes if pid_of(config, node) is not None]
-    nodes = [config.node(name) for name in names] or running
+    nodes = _of_this_machine(config, names) or running
     if not nodes:
         raise UsageError(f"no node of {config.path} is running on this machine: start them with `lookahead cluster up`")
     # A runner or a gateway may be being restarted just because it is not ready.

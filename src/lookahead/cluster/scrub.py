@@ -92,7 +92,7 @@ def _files(pgdata: Path) -> list[Path]:
 def _odd_pages(paths: Iterable[Path], position: int) -> Iterator[tuple[Path, int, bytes]]:
     """Yield the place and header of each page that has content, yet says it is unused or newer than `position`."""
     for path in paths:
-        is_table = _TABLE_FILE.fullmatch(path.name)
+        is_table = _TABLE_FILE.fullmatch(path.name) and (path.match("base/*/*") or path.match("global/*"))
         for start, page in _pages(path):
             high, low, rows_start = _HEAD.unpack_from(page)
             if is_table and (high << 32 | low > position if rows_start else page != _BLANK):

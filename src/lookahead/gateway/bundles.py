@@ -18,6 +18,7 @@ from lookahead.core.nodes import Bundle, FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
 from lookahead.gateway.packs import MOST_HELD
 from lookahead.store.files import Files
+from lookahead.store.objects import Unavailable
 from lookahead.store.packs import NoRoom, Packs
 from lookahead.store.parts import Parts
 from lookahead.store.postgres import PostgresStore
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 
 _KEEP_SECONDS = 10.0  # Runners keep their own copies, so this only has to cover a rush for one folder.
 _MOST_RECENT = 16  # Past these, a large one is not kept.
+_RETRY_SECONDS = 1.0
 _LARGE = 1 << 20
 _LARGE_AT_ONCE = 4
 _UPLOADS_AT_ONCE = 4  # Each is unpacked in memory to be checked.
@@ -45,9 +47,14 @@ class Bundles:
         """Save a bundle, or else return the parts of it that the team has yet to upload."""
         async with self._uploading:
             _, parts = await asyncio.to_thread(bundle.read_with_parts, data, hash_)
-            if parts and (lacking := await self.parts.expect(hash_, parts, team)):
-                return lacking
             sealed = await asyncio.to_thread(self._seal.close, hash_, data)
+        if (parts or len(data) >= _LARGE) and await self.packs.is_short_of_room():
+            raise Refused(
+                "a disk of the store is nearly full, so it takes no new folder of over 1 MB for now: "
+                "ship less, or have an operator delete runs, enlarge the disk or add a bucket"
+            )
+        if parts:
+            return await self.parts.put_head(hash_, sealed, parts, team)
         await self._store.put_bundle(hash_, sealed)
         return []
 
@@ -64,11 +71,8 @@ class Bundles:
         """Answer a runner's `Fetch` for one of the folders that it is `allowed`, or for a part of one."""
         if hash_ not in allowed and not await self.parts.belongs(hash_, *allowed):
             return channel.send(Bundle(hash_, None))
-        if hash_ not in self._recent:
-            self._recent[hash_] = self._store.primary.spawn(self._store.bundle(hash_))
-            asyncio.get_running_loop().call_later(_KEEP_SECONDS, self._recent.pop, hash_, None)
         try:
-            data = await asyncio.shield(self._recent[hash_])
+            data = await self._read_when_possible(channel, hash_)
             if data and channel.mark:
                 data = await asyncio.to_thread(self._seal.open_bundle, hash_, data)
         except (Refused, bundle.BadBundle) as error:  # A runner asks once, and must get some answer.
@@ -82,6 +86,20 @@ class Bundles:
             channel.send(Bundle(hash_, data))
             while not (await asyncio.wait([channel.closed], timeout=0.02))[0] and channel.backlog > _LARGE:
                 pass
+
+    async def _read_when_possible(self, channel: Channel, hash_: str) -> bytes | None:
+        """A run that is half done must not fail because the bucket is down, so this waits for as long as its runner."""
+        while not channel.closed.done():
+            if hash_ not in self._recent:
+                self._recent[hash_] = self._store.primary.spawn(self._store.bundle(hash_))
+                asyncio.get_running_loop().call_later(_KEEP_SECONDS, self._recent.pop, hash_, None)
+            try:
+                return await asyncio.shield(self._recent[hash_])
+            except Unavailable as error:
+                self._recent.pop(hash_, None)
+                self._store.primary.complain(f"a run waits for its folder: {error}")
+                await asyncio.sleep(_RETRY_SECONDS)
+        return None
 
     async def keep(self, channel: Channel, piece: FilePiece) -> None:
         """A runner sends a piece again and again while the store is down, and only one copy is held."""

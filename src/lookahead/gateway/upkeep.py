@@ -9,7 +9,7 @@ from functools import partial
 
 from lookahead.core.config import Config
 from lookahead.core.sealing import Seal
-from lookahead.store import folders, shelves
+from lookahead.store import compactor, folders, shelves
 from lookahead.store.objects import Unavailable
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane, new_pool
@@ -33,6 +33,7 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
         _repeat(sealer.seal_due, lambda: True),
         _repeat(partial(shelves.renew_plans, lane), leads),
         _repeat(sweeper.sweep, leads),
+        _repeat(partial(compactor.compact, store.primary, lane), leads),
         *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
     )
 

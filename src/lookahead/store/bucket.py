@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+import os
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
 
 from obstore.exceptions import BaseError
@@ -24,16 +25,18 @@ class Bucket:
 
     def __init__(self, settings: ObjectStore) -> None:
         self._name = settings.bucket
-        self._client = S3Store(
-            settings.bucket,
-            prefix=settings.prefix or None,
-            endpoint=settings.endpoint,
-            region=settings.region,
-            access_key_id=settings.access_key_id,
-            secret_access_key=settings.secret_access_key,
-            client_options={"allow_http": settings.endpoint.startswith("http://")},
-            retry_config={"max_retries": _RETRIES, "retry_timeout": timedelta(seconds=20)},
-        )
+        with _without_aws_variables():
+            self._client = S3Store(
+                settings.bucket,
+                prefix=settings.prefix or None,
+                endpoint=settings.endpoint,
+                region=settings.region,
+                access_key_id=settings.access_key_id,
+                secret_access_key=settings.secret_access_key,
+                disable_bulk_delete=True,  # Not every server has that call.
+                client_options={"allow_http": settings.endpoint.startswith("http://")},
+                retry_config={"max_retries": _RETRIES, "retry_timeout": timedelta(seconds=20)},
+            )
 
     async def put(self, objects: Mapping[str, bytes]) -> None:
         await self._for_each(objects, lambda name: self._client.put_async(name, objects[name], use_multipart=False))
@@ -42,7 +45,7 @@ class Bucket:
         found = {}
 
         async def get_one(name: str) -> None:
-            with suppress(FileNotFoundError):
+            with _unless_no_such_key():
                 found[name] = bytes(await (await self._client.get_async(name)).bytes_async())
 
         await self._for_each(names, get_one)
@@ -51,13 +54,18 @@ class Bucket:
     async def delete(self, prefixes: Sequence[str]) -> None:
         async def delete_below(prefix: str) -> None:
             async for page in self._client.list(prefix, chunk_size=1000):
-                await self._client.delete_async([each["path"] for each in page])
+                await self.remove([each["path"] for each in page])
 
         await self._for_each(prefixes, delete_below)
 
     async def remove(self, names: Sequence[str]) -> None:
         """Delete single objects."""
-        await self._for_each(names, self._client.delete_async)
+
+        async def remove_one(name: str) -> None:
+            with _unless_no_such_key():
+                await self._client.delete_async(name)
+
+        await self._for_each(names, remove_one)
 
     async def names(self, prefix: str, most: int) -> list[str]:
         """List the first objects below a prefix."""
@@ -102,3 +110,23 @@ class Bucket:
                 ) from None
             if error:
                 raise error
+
+
+@contextmanager
+def _without_aws_variables() -> Iterator[None]:
+    """The client reads them all as it is made, and some outrank its arguments, even for the endpoint."""
+    hidden = {name: os.environ.pop(name) for name in list(os.environ) if name.startswith("AWS_")}
+    try:
+        yield
+    finally:
+        os.environ.update(hidden)
+
+
+@contextmanager
+def _unless_no_such_key() -> Iterator[None]:
+    """Any other 404, as for a missing bucket or from a proxy with no route, is an outage."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        if "<Code>NoSuchKey</Code>" not in str(error):
+            raise

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import TypeVar
 
 from lookahead.core.api import NoBundle, Refused
@@ -16,6 +16,7 @@ from lookahead.core.sealing import Seal
 from lookahead.store import sealed
 from lookahead.store.base import Row
 from lookahead.store.objects import Objects, Unavailable, put_and_check
+from lookahead.store.parts import Parts
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 from lookahead.store.sealer import NEW_PREFIX, PATIENCE, volume_seconds
@@ -74,13 +75,19 @@ async def with_folder(
     try:
         return await make()
     except NoBundle:
-        data = None
-        if can_upload:
-            with suppress(Refused, TimeoutError):
-                data = await asyncio.wait_for(store.bundle(folder), _RETURN_SECONDS)
-        else:
-            data = await store.bundle(folder)
-        if data is None:
+        is_back = False
+        with suppress(Refused, TimeoutError) if can_upload else nullcontext():
+            is_back = await asyncio.wait_for(_bring_back(store, folder), _RETURN_SECONDS if can_upload else None)
+        if not is_back:
             raise
-    await store.put_bundle(folder, data)
     return await make()
+
+
+async def _bring_back(store: PostgresStore, folder: str) -> bool:
+    """Its parts come first, and it counts only with them. It may be deleted meanwhile."""
+    parts = await (ties := Parts(store.primary)).of(folder)
+    for part in parts:
+        if data := await store.bundle(part):
+            await store.put_bundle(part, data)
+    head = await store.bundle(folder)
+    return head is not None and not await ties.put_head(folder, head, parts)

@@ -43,7 +43,8 @@ _OLDER = "'/[0-9a-fs][0-9a-f]{15}$'"
 _BEGIN = f"""
     WITH begun AS (
         UPDATE version SET seals_runs = true, version = greatest(version, %(step)s) WHERE NOT seals_runs AND (
-            SELECT min(ended) < now() - make_interval(secs => %(seconds)s) FROM runs WHERE state = 'finished'
+            %(seconds)s::float8 IS NULL
+            OR (SELECT min(ended) < now() - make_interval(secs => %(seconds)s) FROM runs WHERE state = 'finished')
         ) AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot ~ {_OLDER} AND (
                 state = 'live'
@@ -118,6 +119,15 @@ def volume_seconds(keep_seconds: float) -> float:
     return min(max(keep_seconds / _VOLUMES_KEPT, 1.0), 7 * 86400.0)
 
 
+async def shut_out_older(lane: Lane, seconds: float | None = None) -> bool:
+    """Keep out the gateways that cannot read objects, once none is left, and return whether that has been done.
+
+    With `seconds`, it waits until some run has been finished for so long.
+    """
+    values = {"step": migrations.number_of("131_sealed_runs.sql"), "seconds": seconds}
+    return await lane.run(_BEGIN, values, barrier=False) == [(True,)]
+
+
 class Sealer:
     def __init__(self, store: PostgresStore, lane: Lane, after_seconds: float, keep_seconds: float) -> None:
         self._lane, self._cipher = lane, store.cipher
@@ -138,8 +148,7 @@ class Sealer:
     async def seal_some(self) -> int:
         """Seal a few of the runs that are due, and return how many it took on."""
         if not self.has_begun and self._cipher.is_on:
-            step = {"step": migrations.number_of("131_sealed_runs.sql")}
-            [(self.has_begun,)] = await self._lane.run(_BEGIN, self._times | step, barrier=False)
+            self.has_begun = await shut_out_older(self._lane, self._times["seconds"])
         if not self.has_begun:
             return 0
         found = await self._lane.run(_TAKE, self._times | {"place": self.objects.place})

@@ -1,0 +1,18 @@
+# What a restore proves
+
+A restore took the newest chain on trust, and eight bugs followed. Now:
+
+1. **It compares sources by their runs.** Every chain that no other is known to continue, here or in the bucket, is replayed. One is
+   taken only if it has as much of each run as all others, apart from runs that it has deleted. Otherwise the operator chooses.
+2. **It checks the one that it takes:** its secret, its lineage, that the log replays to its last records, and each object that it names.
+3. **It saves what it replaces,** and reports the runs that only that store had. A later restore refuses to pass that file over.
+4. **No copy in the bucket shrinks.**
+
+Until its one transaction commits, a restore only adds files and objects. So one that is killed can simply be repeated.
+
+| Option | Why not |
+|---|---|
+| Order chains by timeline and position | Replicas that go back to a snapshot reuse a timeline's number, and even its starting point. |
+| Count every fork as a lost store | A failover forks the chain whenever the archive was ahead of the standbys, and two of those would push out a real one. So the archive notes how far a standby had confirmed. |
+| Keep the replaced store as a frozen chain | A cluster with its own PostgreSQL has no archive, and the archive may be down or behind. |
+| Take a run whose objects are lost from the log before its sealing | That is one replay for each sealing, of 16 runs. Such runs are named instead. |
