@@ -327,4 +327,6 @@ def test_a_batch_starts_no_row_again_after_a_restore(scripts, tmp_path):
         cluster.command("restore", file)
         cluster.command("start", "gateway1")
         assert client.wait_batch("b").state == "stopped"
+        client.resume_batch("b")
+        assert client.wait_batch("b").counts == {"parked": 2}
     assert (tmp_path / "paid").read_text() == "one\ntwo\n"

@@ -150,8 +150,8 @@ async def test_a_run_and_a_folder_whose_objects_are_lost_come_from_the_backup_or
         client_of(live.object_store).delete(names_in(live.object_store))
 
         def restore():
-            assert backup.save_replaced(live, pointers := tmp_path / "pointers")
-            Restore(saved, True, (said := []).append).from_file_alone(pointers)
+            assert backup.save_replaced(live, tmp_path / "pointers")
+            Restore(saved, True, (said := []).append).from_file_alone(tmp_path / "pointers")
             assert "All or part of run cannot be read" in said[1]
             backup.restore(saved, file, True)
             with backup.connect(saved) as earlier, backup.connect(live) as past:

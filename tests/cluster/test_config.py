@@ -109,3 +109,12 @@ def test_up_keeps_the_limits_that_it_is_not_given(tmp_path, monkeypatch):
     for options in "--quota=model=16,600rpm --cancellable=model", "--quota=model=32", "--quota=model=9000tpm":
         cluster.main(["up", "--dir", str(tmp_path), *options.split()], standalone_mode=False)
     assert load(tmp_path).quotas == {"model": Quota(32, True, 600, 9000)}
+
+
+@pytest.mark.parametrize("command", ["start", "stop", "restart"])
+def test_another_machines_node_is_left_to_that_machine(tmp_path, monkeypatch, command):
+    layout.create(tmp_path, runners=1)
+    monkeypatch.setattr("lookahead.cluster.control.is_here", lambda node: node.role != "runner")
+    monkeypatch.setattr("lookahead.cluster.control._launch", lambda *_: pytest.fail("it started a second runner1"))
+    with pytest.raises(UsageError, match="not on this machine"):
+        cluster.main([command, "runner1", "--dir", str(tmp_path)], standalone_mode=False)

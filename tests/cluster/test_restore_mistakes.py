@@ -9,6 +9,7 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.core.config import load
+from lookahead.core.errors import UsageError
 
 WAITS = """
 import os, sys, time
@@ -75,6 +76,8 @@ def test_a_retry_parks_before_what_a_restored_run_may_have_done_though_that_run_
         (tmp_path / "go").touch()
         assert client.wait("r").code == 0
         restore(cluster, tmp_path / "store.backup", "--backup-only")
+        with pytest.raises(UsageError, match="no call to count as done"):
+            client.settle("r", done=True, force=True)
         client.cancel("r")
         assert scripts.cli("retry", "--cluster", cluster.config, "--wait", "r").code == 75
         assert paid.read_text() == "paid\n"

@@ -34,10 +34,10 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
         for name in STORES:
             shutil.copytree(data / name, tmp_path / name)
         cluster.command("up")
-        client.wait_batch(client.submit_batch(script, [], each=["a", "b"], name="nightly").name)
+        client.wait_batch(client.submit_batch(script, [], each=["a", "b"], name="nightly"))
         cluster.command("backup", file)
         client.delete_batch("nightly")
-        client.wait_batch(client.submit_batch(script, [], each=["c"], name="nightly").name)
+        client.wait_batch(client.submit_batch(script, [], each=["c"], name="nightly"))
         client.run(script, run_id="later")
         with primary(config) as store:
             for _ in range(2):

@@ -19,8 +19,10 @@ class Room:
 
     def lacks(self, size: int = _FULL_BYTES) -> bool:
         with suppress(OSError):
+            if shutil.disk_usage(self._pgdata).free < size:
+                return True
             inodes = os.statvfs(self._pgdata)
-            return shutil.disk_usage(self._pgdata).free < size or inodes.f_favail < _FEWEST_INODES < inodes.f_files
+            return inodes.f_favail < _FEWEST_INODES < inodes.f_files
         return False
 
     def is_nearly_full(self) -> bool:

@@ -68,6 +68,7 @@ class StoreNode(Supervisor[Replica]):
         self._inspecting: asyncio.Task[None] | None = None
         self._rebuilding: asyncio.Task[None] | None = None
         self._keeping_log: asyncio.Task[None] | None = None
+        self._providing: asyncio.Task[None] | None = None
         self._doubts_indexes = False  # A damaged primary has given way.
         self._process = Process.current()
         self._vigils: dict[str, asyncio.Task[None]] = {}  # For a peer that is the primary. It ends if that is absent.
@@ -142,7 +143,8 @@ class StoreNode(Supervisor[Replica]):
         return me.ready and not self._still_ticks
 
     async def stop(self) -> None:
-        for task in filter(None, (self._inspecting, self._rebuilding, self._keeping_log, *self._vigils.values())):
+        chores = self._inspecting, self._rebuilding, self._keeping_log, self._providing
+        for task in filter(None, (*chores, *self._vigils.values())):
             task.cancel()
         await programs.kill(self._patroni)
         await self._postgres.stop(_CLEAN_STOP_SECONDS)
@@ -342,6 +344,8 @@ class StoreNode(Supervisor[Replica]):
                 self._rebuilding = asyncio.create_task(self._rebuild_indexes())
             self._doubts_indexes &= me.primary or me.promoting
             self._inspect_if_due(me, others)
+            if not _is_going(self._providing):
+                self._providing = asyncio.create_task(self._provide_for_faults())
             if me.primary:
                 self._promoting_until = 0.0
             if not others:
@@ -362,6 +366,9 @@ class StoreNode(Supervisor[Replica]):
         await self._postgres.keep_log_for({name: at.lsn * (at.timeline == timeline) for name, at in positions.items()})
         if me.primary and any(replica.nearly_full for replica in (me, *others)):
             await self._postgres.announce_shortage(3 * _SLOT_SECONDS)
+        await asyncio.sleep(_SLOT_SECONDS)
+
+    async def _provide_for_faults(self) -> None:
         await asyncio.to_thread(self._room.keep_reserve)
         with suppress(*UNREACHABLE):
             await self._vouch()
@@ -452,7 +459,7 @@ class StoreNode(Supervisor[Replica]):
         deadline = time.monotonic() + SILENCE * 0.75
         while time.monotonic() < deadline:
             me = await self.status()
-            if me.disk != "used" or (me.settled and not me.primary and me.source in (None, candidate)):
+            if me.disk != "used" or me.log_end or (me.settled and not me.primary and me.source in (None, candidate)):
                 if 0 < ballot["timeline"] <= self._postgres.promised:
                     break
                 self._postgres.promise(ballot["timeline"])

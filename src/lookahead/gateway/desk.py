@@ -21,6 +21,7 @@ from lookahead.gateway.reruns import Reruns
 from lookahead.gateway.shares import want_of
 from lookahead.gateway.sizing import Cores, cores_for
 from lookahead.gateway.tokens import Tokens
+from lookahead.record import trail
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
 from lookahead.store.folders import with_folder
@@ -179,6 +180,11 @@ class Desk:
         if entry is not None and (found.state, found.epoch) == ("parked", epoch):
             await self._outcomes.fence(found, force)
         if entry is not None and found.ending and found.ending.park and found.ending.park.key == LOST_RECORD:
+            if trail.decode(entry).done:
+                raise Conflict(
+                    f"the record of run {run} lacks whatever it did last, so there is no call to count as done: "
+                    "`lookahead cancel` leaves it at that, and `settle --not-done` does all of that again"
+                )
             await self._queue.accept_lost_record(run, epoch, turn, ticket)  # That doubt is not in the trail.
         else:
             if entry is not None:

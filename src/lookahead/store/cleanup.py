@@ -15,7 +15,6 @@ from lookahead.store.teams import is_of
 STOPPING_SECONDS = 2.0  # By then, a gateway that still works for a stopped run has told the others so.
 _PAGE = 200
 _REST = 1.0  # Times as long as a page took, so that saves do not queue behind the deletes.
-_UPLOAD_SECONDS = 60.0  # A younger folder may be waiting for its submit.
 
 # A call that is still in flight has an outcome that the operator may want. After a failover, `ended` may be by
 # a clock that was ahead.
@@ -73,8 +72,8 @@ class Cleanup:
         await asyncio.sleep(_REST * (time.monotonic() - began))
 
     async def delete_folders(self) -> None:
-        """Delete some of the shipped folders that nothing uses any more."""
-        await self._store.expire_folders(_UPLOAD_SECONDS)
+        """Delete the shipped folders that nothing uses any more."""
+        await self._store.expire_folders()
 
     async def now(self) -> float:
         """By the store's clock."""
@@ -112,6 +111,6 @@ class Cleanup:
                 )
                 counts[state] += count
                 await asyncio.sleep(_REST * (time.monotonic() - began))
-        while not dry and await self._store.expire_folders(_UPLOAD_SECONDS):
-            pass
+        if not dry:
+            await self.delete_folders()
         return dict(+counts)
