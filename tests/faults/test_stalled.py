@@ -3,7 +3,6 @@
 import signal
 import time
 
-import pytest
 from support.waiting import wait_until
 
 from lookahead.core.errors import PARKED
@@ -129,7 +128,6 @@ def test_a_script_that_only_waits_or_takes_times_goes_on_after_a_stall(clustered
     )
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the clocks run on through a stall")
 def test_a_script_does_not_end_on_a_deadline_that_only_a_stall_made_it_miss(clustered):
     source = "job = pool.submit(post, 'pay'); keep(time.time); print('paid' if job.done() else 'too late')"
     run = stall_each(clustered, {"prints": source})["prints"]

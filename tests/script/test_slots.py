@@ -430,9 +430,6 @@ def test_a_script_does_not_wait_for_ever_on_a_slot_of_its_own(scripts, box, name
     assert run(scripts, box, NESTED[name], 1) == "3\n"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the slot of a request that the script sent itself and gave up on rests for 30 s"
-)
 def test_a_cancelled_request_does_not_make_a_later_call_time_out(scripts, box):
     source = """
         @tool(prefetch=True, quota="box")

@@ -8,6 +8,7 @@ import pytest
 
 from lookahead.core.messages import Granted, Part
 from lookahead.script.boundary import stalls
+from lookahead.script.boundary.slot_waits import SlotWaits
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
@@ -16,7 +17,7 @@ def gateway(request, monkeypatch):
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"%f" % request.param, True) if request.param else Granted(key))
 
-    link = Mock(inboxes={}, waiting=[0], wait=wait)
+    link = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({}))
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
     monkeypatch.setattr(stalls, "_unanswered_at", float("-inf"))
     monkeypatch.setattr(stalls, "_signal", Mock())
@@ -69,7 +70,7 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"7", True))
 
-    link = Mock(inboxes={}, waiting=[0], wait=wait)  # Another thread has a call in flight.
+    link = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({}))  # Another thread has a call in flight.
     assert stalls.outwait(
         SimpleNamespace(link=link, is_local=False, steps=Mock(detached=False)), 1e5, lambda more: more == 7
     )

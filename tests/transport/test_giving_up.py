@@ -488,21 +488,17 @@ def test_a_resume_does_not_wait_for_the_end_of_a_silent_feed(resumed):
     assert resumed(source) == "b'one\\n'\n"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="Such a timer may cover any number of requests, of which one may be stuck and have the slot.",
-)
-def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(run):
+def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(resumed):
     source = """
         async def main():
-            holder = asyncio.create_task(send("hold/a"))
-            await send("await/hold/a")
+            holder = asyncio.create_task(send("stream/a"))
+            await send("await/stream/a")
             quick = asyncio.create_task(asyncio.wait_for(send("quick/b"), 3))
             await asyncio.wait([quick], timeout=4), await send("release/a"), print(await quick)
-        asyncio.run(main())
+        asyncio.run(main()), post("note"), crash()
     """
-    routes = "--prefetch", "POST /hold/* quota=box", "--prefetch", "POST /quick/* quota=box"
-    assert run(source, *routes, "--quota", "box=1", "--sequential").code == 0
+    routes = "--prefetch", "POST /stream/* quota=box", "--prefetch", "POST /quick/* quota=box"
+    assert resumed(source, *routes, "--quota", "box=1", "--sequential") == "answered\n"
 
 
 def test_a_wait_for_a_slot_elsewhere_does_not_hold_the_timeout_of_a_request_behind_its_pool(run, server):

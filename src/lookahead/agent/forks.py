@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from lookahead.agent.kin import Kin
 from lookahead.core import wire
-from lookahead.core.messages import BORROWS, Asleep, Forked, Granted, Leave, Need
+from lookahead.core.messages import BORROWS, Asleep, Forked, Granted, Heard, Leave, Need
 from lookahead.process import proc
 
 _OUR_ADDRESSES = "\0lookahead-"  # At any other, a script could have the agent use what the script may not.
@@ -29,7 +29,7 @@ class Forks:
     def __init__(self, to_script: Callable[[Any], None], to_gateway: Callable[[Any], None], kin: Kin) -> None:
         self._to_script, self._to_gateway, self._kin = to_script, to_gateway, kin
         self._askers: dict[str, _Asker] = {}
-        self._granted: set[str] = set()
+        self._granted: dict[str, Granted] = {}
         self._loans: dict[str, str] = {}  # By borrower: the key of the slot.
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -47,7 +47,7 @@ class Forks:
         elif kind is Leave:
             self._forget(message.key)
         elif kind is Granted and message.key in self._askers:
-            return self._grant(message.key)
+            return self._grant(message)
         return False
 
     def close(self) -> None:
@@ -98,28 +98,30 @@ class Forks:
                             self._lend()
                         elif type(message) is Leave:
                             self._leave(message.key)
+                        elif type(message) is Heard and message.part.key in self._granted:
+                            self._to_gateway(message)
                         else:
                             self.take(message)
         finally:
             for key in [key for key, asker in self._askers.items() if asker.writer is writer]:
                 self._leave(key)
 
-    def _grant(self, key: str) -> bool:
-        writer = self._askers[key].writer
-        if writer and key not in self._granted:
-            writer.write(wire.pack(Granted(key)))
-        self._granted.add(key)
+    def _grant(self, granted: Granted) -> bool:
+        writer = self._askers[granted.key].writer
+        if writer and granted.key not in self._granted:
+            writer.write(wire.pack(granted))
+        self._granted[granted.key] = granted
         return writer is not None
 
     def _lend(self) -> None:
         for key, asker in list(self._askers.items()):
             if key in self._granted or not asker.lenders:
                 continue
-            for slot in self._granted.difference(self._loans.values()):
+            for slot in self._granted.keys() - self._loans.values():
                 if self._askers[slot].quota == asker.quota and self._askers[slot].pid in asker.lenders:
                     self._loans[key] = slot
                     self._to_gateway(Leave(key))
-                    self._grant(key)
+                    self._grant(self._granted[slot]._replace(key=key))
                     break
 
     def _leave(self, key: str) -> None:
@@ -129,6 +131,6 @@ class Forks:
 
     def _forget(self, key: str) -> None:
         if self._askers.pop(key, None):
-            self._granted.discard(key)
+            self._granted.pop(key, None)
             self._loans.pop(key, None)
             self._lend()

@@ -25,6 +25,9 @@ _SUCCESSES = frozenset({200, 201, 203, 204, 206, 207, 301, 304, 307, 308})
 _KINDS = {name.encode(): kind for each in known() for name, kind in each.usage.items()}
 _FAILED = [each.failed for each in known() if each.failed]
 _COUNT = re.compile(rb'"(\w+)"\s*:\s*(\d{1,9})')
+_TEXT = re.compile(
+    rb'"(?:\w*content|text|reasoning|thinking|arguments|partial_json|response|delta)"\s*:\s*"((?:[^"\\]++|\\.)++)'
+)
 _COUNT_WORDS = b"oken", b"eval_count"
 _FAILURE_WORDS = b"error", b"failed"
 _CACHE_READS_IN_INPUT = b"cached_tokens", b"cachedContentTokenCount"  # The other dialects count them apart from it.
@@ -45,6 +48,7 @@ class Reader:
         self.trouble: Trouble | None = None
         self.cause = Cause.UNKNOWN  # Of an error, be that the whole response or an event in it.
         self.cache_read: int | None = None  # The prompt's tokens that came from the cache, if the server says.
+        self.written = 0  # The likely tokens in the model's words so far, for a server that states no usage.
         self._is_model = self._is_read = is_model
         self._dialect = dialect_of(url) if is_model else None
         self._ending = Ending(bool(self._dialect and self._dialect.has_status))
@@ -158,6 +162,7 @@ class Reader:
                 self.cache_read = max(self.cache_read or 0, int(count[2]))
                 self._is_cache_in_input |= count[1] in _CACHE_READS_IN_INPUT
         if self._is_model:
+            self.written += sum(max(1, len(words) // 4) for words in _TEXT.findall(text))
             self._ending.read(text, self.is_stream)
             if self._ending.tells_of_overload:
                 self.trouble, self.cause = Trouble.BUSY, Cause.BUSY

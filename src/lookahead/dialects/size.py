@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from typing import NamedTuple
+from urllib.parse import unquote
 
 from lookahead.dialects import _fields, known
 from lookahead.dialects.dialect import objects
@@ -20,7 +21,11 @@ _MOST_OUTPUT = re.compile(
 )
 _MEDIA_MARKS = {mark for each in known() for mark in each.media}
 _BASE64 = re.compile(rb'[\s:\[,"]{0,16}([\w+/=\\-]{%d,})' % _LEAST_MEDIA)
-_MODEL_IN_PATH = re.compile(r"/(?:deployments|models?|endpoints|tunedModels)/([^/?]+?)(?::[a-z][A-Za-z]+)?(?:[/?]|$)")
+_MODEL_IN_PATH = re.compile(
+    r"/(?:deployments|models?|endpoints|tunedModels)/"
+    r"(?!(?:v1/)?(?:(?:chat/)?completions|(?:images/)?embeddings|responses|messages)/?(?:\?|$))"  # These name none.
+    r"([^/?]+?)(?::[a-z][A-Za-z]+)?(?:[/?]|$)"
+)
 _CHOICES = "n", "best_of", "candidateCount", "candidate_count"
 _SETTINGS = "generationConfig", "generation_config", "additionalModelRequestFields", "chat_template_kwargs"
 _REASONING = re.compile(r"(enable_)?(reasoning|think)")  # The start of a field's name.
@@ -77,7 +82,7 @@ def size_of(body: bytes, url: str = "") -> Size:
     fields = _fields(body) or {}
     settings = {name: value for each in objects([fields, *map(fields.get, _SETTINGS)]) for name, value in each.items()}
     choices = max([1, *(min(count, _MOST_CHOICES) for count in map(settings.get, _CHOICES) if type(count) is int)])
-    model = in_path[1] if (in_path := _MODEL_IN_PATH.search(url)) else str(fields.get("model", ""))
+    model = unquote(in_path[1]) if (in_path := _MODEL_IN_PATH.search(url)) else str(fields.get("model", ""))
     asked = [_is_on(value) for name, value in settings.items() if _REASONING.match(name) and value is not None]
     may_reason = any(asked) if asked else _REASONS_UNASKED.search(model) is not None
     return Size(len(body) - sum(media.values()), tokens, int(most[1]) if most else None, choices, may_reason, model)

@@ -8,15 +8,18 @@ from __future__ import annotations
 
 import asyncio
 import itertools
+import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
 from lookahead.core import orders
 from lookahead.core.messages import Part
+from lookahead.core.nodes import BEAT_SECONDS
 from lookahead.core.orders import Came, Counted, Landed, Overran, Recount, Send, Steer
 
 _LOOK_SECONDS = 0.25
+_LATE_SECONDS, _GAP_SECONDS = 1.25 * BEAT_SECONDS, 2.5 * BEAT_SECONDS
 _UNREACHED_SECONDS = 300.0
 
 
@@ -82,6 +85,8 @@ class Courier:
         self.orders: dict[int, Order] = {}
         self._numbers = itertools.count()
         self._unreached: set[str] = set()
+        self._heard_at = asyncio.get_running_loop().time()
+        self._back_at = -math.inf  # When the last gap in its runner's words ended.
 
     def order(self, send: Send, longest_seconds: float, ends_at_hang_up: bool) -> Order:
         """Give this order its number, and send it."""
@@ -103,9 +108,21 @@ class Courier:
         self._unreached.add(origin)
         asyncio.get_running_loop().call_later(_UNREACHED_SECONDS, self._unreached.discard, origin)
 
+    def was_away(self, since: float) -> bool:
+        """Tell whether its runner has been silent since that time, or is late with a beat."""
+        return self._back_at > since or asyncio.get_running_loop().time() - self._heard_at > _LATE_SECONDS
+
+    def note_word(self) -> None:
+        """Call for each message from its runner."""
+        now = asyncio.get_running_loop().time()
+        self._back_at, self._heard_at = now if now - self._heard_at > _GAP_SECONDS else self._back_at, now
+
     def hear(self, news: Came | Overran | Landed) -> None:
+        """A runner that has been silent may have been cut off from the server too, so its failure is no result."""
         if order := self.orders.get(news.number):
-            order.hear(news)
+            failure = news.part.failure if isinstance(news, Came) else None
+            is_broken = isinstance(news, Overran) or (failure and failure.kind in ("read_timeout", "disconnected"))
+            order.hear(Landed(news.number) if is_broken and self.was_away(order.placed_at) else news)
             if news.part.last if isinstance(news, Came) else isinstance(news, Landed):
                 self.orders.pop(news.number).end()
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Mapping
 
@@ -15,11 +16,11 @@ _MOST_KEPT = 1024
 class Delays:
     def __init__(self, calls: Mapping[str, FlightOwner[Flight]]) -> None:
         self._calls = calls
-        self._ended: dict[str, float] = {}  # The latest calls that had one, by key.
+        self._ended: dict[str, tuple[float, float, float]] = {}  # When each of the latest was needed, left and ended.
 
     def ended(self, call: FlightOwner[Flight]) -> None:
-        if seconds := _of(call):
-            self._ended[call.key] = seconds
+        if call.needed_at is not None and (seconds := _of(call)):
+            self._ended[call.key] = call.needed_at, call.needed_at + seconds, time.time()
             if len(self._ended) > _MOST_KEPT:
                 del self._ended[next(iter(self._ended))]
 
@@ -31,8 +32,21 @@ class Delays:
         own, pooled, ahead = question.split("|")
         return self._sum(own) + min(float(pooled), self._sum(ahead))
 
+    def list(self, keys: str) -> bytes:
+        """Give a line for each of these calls that has waited: its key, and how long ago its three times were."""
+        now = time.time()
+        found = ((key, times) for key in keys.split() if (times := self._times(key)))
+        return "".join(f"\n{key} " + " ".join(f"{now - at:f}" for at in times) for key, times in found).encode()
+
+    def _times(self, key: str) -> tuple[float, float, float] | None:
+        if (call := self._calls.get(key)) is None:
+            return self._ended.get(key)
+        if call.needed_at is None or not _of(call):
+            return None
+        return call.needed_at, (call.flight and call.flight.started) or math.inf, math.inf
+
     def _sum(self, keys: str) -> float:
-        return sum(_of(self._calls[key]) if key in self._calls else self._ended.get(key, 0.0) for key in keys.split())
+        return sum(min(times[1], time.time()) - times[0] for times in map(self._times, keys.split()) if times)
 
 
 def _of(call: FlightOwner[Flight]) -> float:

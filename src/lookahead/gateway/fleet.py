@@ -397,6 +397,8 @@ class Fleet:
             runner.patience.is_behind()
 
     def _hear(self, runner: Runner, message: Any) -> None:
+        if runner.courier:
+            runner.courier.note_word()
         if type(message) is Envelope:
             if guest := runner.guests.get(message.run):
                 guest.hear(message.epoch, message.message)

@@ -33,6 +33,9 @@ class Selectors:
         for each in sorted(found, key=lambda each: not any(each[1:])):  # The one for all other calls goes last.
             self._by_base.setdefault(base_of(each[0]), []).append(each)
 
+    def divides(self, quota: str | None) -> bool:
+        return quota in self._by_base
+
     def choose(self, quota: str | None, request: Request | None, model: str) -> str | None:
         """Return the quota that covers a request whose mark names `quota`."""
         for name, pattern, ending in self._by_base.get(quota, ()):

@@ -46,15 +46,15 @@ class Tariff:
         self._answers: Counter[_Kind] = Counter()
         self._written: Counter[_Kind] = Counter()  # The tokens in those answers.
 
-    def answered(self, order: Order, stated: int) -> None:
-        """Learn from a whole answer. `stated` is its usage, or 0 if its server gave none."""
+    def answered(self, order: Order, stated: int, written: int = 0) -> None:
+        """Learn from a whole answer. `stated` is its usage, or 0 if its server gave none. Then `written` counts."""
         if stated:
             self._estimated += order.size.likely
             self._stated += stated
         elif order.size.may_reason:  # Nothing shows for how long it has reasoned.
             return
         self._answers[order.kind] += 1
-        self._written[order.kind] += max(0, stated - order.size.prompt)
+        self._written[order.kind] += max(0, stated - order.size.prompt) if stated else written
 
     def knows(self, order: Order) -> bool:
         """Tell whether a call like this one has been answered."""

@@ -16,7 +16,7 @@ from lookahead.process.threads import RLock, get_ident, start_new_thread
 relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
 _looking = RLock()
 _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")
-_COROUTINE, _RESUMABLE = 0x80, 0x2A0  # Flags of code. The second is for generators of both kinds too.
+_COROUTINE, RESUMABLE = 0x80, 0x2A0  # Flags of code. The second is for generators of both kinds too.
 _BUNDLED = os.path.join(_LIBRARIES[1], "bench", "workloads")
 
 # What these do on the way to an answer, such as running `uname` or caching bytecode, is safe to repeat.
@@ -90,7 +90,7 @@ def library_call() -> FrameType | None:
     frame: FrameType | None = sys._getframe(1)
     found, is_in_task = None, False
     while frame and not is_users(name := frame.f_code.co_filename):
-        if is_in_task and not frame.f_code.co_flags & _RESUMABLE:
+        if is_in_task and not frame.f_code.co_flags & RESUMABLE:
             break
         is_in_task |= bool(frame.f_code.co_flags & _COROUTINE)
         if not name.startswith(_LIBRARIES[1]) and ("/site-packages/" in name or "/dist-packages/" in name):

@@ -67,6 +67,17 @@ def cpu_seconds(task: Task) -> tuple[float, float]:
     return int(ran) / 1e9, int(waited) / 1e9
 
 
+def threads(pid: int) -> list[str]:
+    try:
+        return [f"{pid}/task/{thread}" for thread in listdir(f"/proc/{pid}/task")]
+    except OSError:
+        return []
+
+
+def children(thread: str) -> list[int]:
+    return [int(pid) for pid in _read(thread, "children").split()]
+
+
 def resident_bytes(task: Task) -> int:
     return int(sizes.split()[1]) * sysconf("SC_PAGE_SIZE") if (sizes := _read(task, "statm")) else 0
 

@@ -83,6 +83,8 @@ class Liaison:
         inputs.flush()
         self._journal.flush()
         self.link.send(need)
+        if not need.sent:
+            self.link.slot_waits.begin(self.steps.strands.current(), need.key)
         if need.effect and self.home.is_local:  # The sidecar makes sure of this too, once it has synced the intent.
             self._journal.flush(sync=True)
 
@@ -91,6 +93,9 @@ class Liaison:
         if self.home.is_local:
             return self._wait(ready, key, deadline)
         return self._overdue.wait(self._wait, ready, key, deadline)
+
+    def before_end(self) -> None:
+        self._overdue.before_end()
 
     def _wait(self, ready: Callable[[], object], key: str | None, deadline: float | None) -> None:
         link = self.link

@@ -24,6 +24,7 @@ from lookahead.core.messages import (
     Worked,
 )
 from lookahead.process.threads import POLLIN, POLLOUT, RLock, allocate_lock, are_green, lock_to_wait_on, wait_for_events
+from lookahead.script.boundary.slot_waits import SlotWaits
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -65,6 +66,7 @@ class Link:
         self._waiters: list[Any] = []
         self.inboxes: dict[str, deque[Any]] = {}  # For each key asked for: its `Part`, `Granted` and `Kept` messages.
         self.in_flight: dict[str, str | None] = {}  # The call id of each request that the agent has yet to finish.
+        self.slot_waits = SlotWaits(self.inboxes)
         self.offered: set[str] = set()
         self.awaited: set[str] = set()
         self.snapshot: str | None = None  # The address at which the agent wants one.

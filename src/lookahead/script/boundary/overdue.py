@@ -3,7 +3,7 @@
 Most timers are held through a stall: see `stalls`. A deadline by the clock cannot be, nor a timer of any other kind.
 But a script can act on one only through a strand that goes on while another waits for the side effect. So when such a
 strand reads a clock, has a timer go off, hangs up, or moves on to another side effect, the gateway is asked whether the
-run was stalled. If it was, the run parks before its next side effect.
+run was stalled. If it was, the run parks before its next side effect, or its end.
 
 That goes for the strands that supervise the side effect: the main one, and those that started the one that waits. What
 any other does, such as a heartbeat or the next worker of a pool, counts only against its own side effects.
@@ -179,6 +179,12 @@ class Overdue:
             if not (step.kind == trail.HTTP or will_be_request):
                 self._let_it_end(stalled)
                 gateway.steps.doubts.hold_effects(_KIND, _REASON)
+
+    def before_end(self) -> None:
+        """Park a script that may be ending on a deadline that only a stall has made it miss."""
+        if (self._questions or self._stalled) and self._stalled_for(self._gateway.steps.strands.current()):
+            self._gateway.steps.doubts.hold_effects(_KIND, _REASON)
+            self._gateway.steps.doubts.park_if_any()
 
     def _equals_of(self, asked: str) -> _Equals:
         """The count is forgotten with the last of its side effects."""

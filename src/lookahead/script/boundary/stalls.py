@@ -1,13 +1,15 @@
-"""A timeout that a cluster's script keeps for itself, while the cluster is holding the script up.
+"""A timeout that a script keeps for itself, while the runtime is holding the script up.
 
 The server may have answered long ago, and a script that timed out would send the request again. So such a timer asks
-the gateway first, and goes off only once the run has been served without a break for the timer's whole length.
+the gateway first, and goes off only once the run has been served without a break for the timer's whole length. Nor does
+it count `transfers` or `slot_waits`. `Timer` is the one account of all three.
 The timer's thread waits for the answer. If it went on, it could do what Python's timeout would have kept it from.
 """
 
 from __future__ import annotations
 
 import _signal
+import sys
 from collections import deque
 from contextlib import suppress
 from itertools import count
@@ -17,7 +19,7 @@ from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
 from lookahead.process.origin import is_users
 from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
-from lookahead.script.boundary import transfers
+from lookahead.script.boundary import slot_waits, transfers
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -29,10 +31,13 @@ if TYPE_CHECKING:
     from lookahead.script.home import Home
     from lookahead.script.link import Link
     from lookahead.script.replay.steps import Steps
+    from lookahead.script.threads.strands import Strand
 
 
-_TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", "TimeoutHandle.__call__", "CancelScope._timeout"})
-"""What asyncio, aiohttp and anyio call when one runs out."""
+AIOHTTPS = "TimeoutHandle.__call__"  # `transport.aiohttp_total` keeps the waits for slots off this one.
+_TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", AIOHTTPS, "CancelScope._timeout"})
+"""What asyncio, aiohttp and anyio call when a library's timeout runs out."""
+_END_OF_SLEEP = "_set_result_unless_cancelled"
 _MOMENT, _POLL_SECONDS = 0.001, 0.01
 _LOOPS_PATIENCE = 1.0
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
@@ -45,8 +50,10 @@ _unanswered_at = -_NEVER  # When an event loop last found that it had no answer 
 _held_until = Local()  # To when the thread's last timed wait was drawn out, if it was.
 
 
-def is_timeout(callback: object) -> bool:
-    return getattr(callback, "__qualname__", "") in _TIMEOUTS
+def is_timeout(callback: object, is_scripts: Callable[[], object]) -> bool:
+    """Any timer that the script sets in an event loop may be one, unless it ends a sleep."""
+    name = getattr(callback, "__qualname__", "")
+    return name in _TIMEOUTS or (name != _END_OF_SLEEP and callable(callback) and bool(is_scripts()))
 
 
 class Gateway:
@@ -70,12 +77,14 @@ def is_in_doubt(gateway: Gateway, seconds: float) -> bool:
 class Question:
     """Asks the gateway whether the run has been served without a break for the last so many seconds."""
 
-    def __init__(self, gateway: Gateway, seconds: float) -> None:
-        self._gateway, self.asked_at = gateway, monotonic()
+    def __init__(self, gateway: Gateway, seconds: float, calls: list[slot_waits.Times] | None = None) -> None:
+        """The answer also tells for how long these `calls` have waited."""
+        self._gateway, self._calls, self.asked_at = gateway, calls or [], monotonic()
         self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
         self._inbox: deque[Any] = deque()
         gateway.link.inboxes[self._key] = self._inbox
-        gateway.link.send(Need(self._key, Call("", None, ""), None))
+        keys = " ".join(call.key for call in self._calls if call.key)
+        gateway.link.send(Need(self._key, Call("", None, keys), None))
 
     def is_answered(self) -> bool:
         return bool(self._inbox or self._gateway.steps.detached)
@@ -87,32 +96,70 @@ class Question:
         link.awaited.discard(self._key)
         if not self._gateway.steps.detached:
             link.send(Leave(self._key))
-        return float(self._inbox[0].data) if self._inbox and type(self._inbox[0]) is Part else 0.0
+        if not (self._inbox and type(self._inbox[0]) is Part):
+            return 0.0
+        owed, *waits = self._inbox[0].data.splitlines()
+        slot_waits.learn(self._calls, waits)
+        return float(owed)
 
 
-def _close(question: Question, seconds: float) -> float:
-    """Close a question about a timer of this length, and remember a calm for the timers that follow."""
-    global _calm, _timed_out_at
-    if not (owed := question.close()) and question.is_answered():
-        _calm = monotonic(), seconds
-        if seconds >= _SHORTEST_STALL:
-            _timed_out_at = _calm[0]
-    return owed
+class Timer:
+    """A timer of this length that has run out, and the time that it is owed. Wait for `is_known`, then `close` it."""
 
+    def __init__(
+        self, gateway: Gateway, seconds: float, since: float, setter: Strand | None, awaited: object = None
+    ) -> None:
+        """It covers the calls of its `setter`. `awaited` is the thread or future for which it waits, if known."""
+        self._seconds, self._since, steps = seconds, since, gateway.steps
+        self._owed, self._question = transfers.time_owed(seconds, since), None
+        self._calls: list[slot_waits.Times] = []
+        self._awaited = self._calls
+        if self._owed or steps.detached or seconds <= 0:
+            return
+        self._calls = gateway.link.slot_waits.covered(setter.name, since) if setter else []
+        if self._calls and (strand := steps.strands.of(awaited)):
+            self._awaited = gateway.link.slot_waits.covered(strand.name, since)
+        self._may_be_stalled = is_in_doubt(gateway, seconds)
+        if self._may_be_stalled or any(call.key for call in self._calls):
+            self._question = Question(gateway, seconds * self._may_be_stalled, self._calls)
 
-def time_owed(gateway: Gateway, seconds: float, since: float = _NEVER) -> float:
-    """For how much longer a timer of this length has to run, now that it has run out. It waits out any stall.
+    @property
+    def is_due(self) -> bool:
+        """Whether nothing can have held it up, so that there is no need to wait or to close it."""
+        return not (self._owed or self._question or self._calls)
 
-    Given when the timer was set, this also leaves out the transfers of the run's folder `since` then.
-    """
-    if (owed := transfers.time_owed(seconds, since)) or not is_in_doubt(gateway, seconds):
+    def is_known(self) -> bool:
+        return self._question is None or self._question.is_answered()
+
+    def close(self) -> float:
+        """Return for how much longer it has to run, and remember a calm for the timers that follow."""
+        global _calm, _timed_out_at
+        is_answered = self.is_known()
+        stalled = self._question.close() if self._question else 0.0
+        owed = max(self._owed, stalled, slot_waits.time_owed(self._seconds, self._since, self._calls, self._awaited))
+        if self._question and self._may_be_stalled and is_answered and not stalled:
+            _calm = monotonic(), self._seconds
+            if self._seconds >= _SHORTEST_STALL and not owed:
+                _timed_out_at = _calm[0]
         return owed
-    question = Question(gateway, seconds)
+
+
+def _own_timer(gateway: Gateway, seconds: float, since: float, awaited: object) -> Timer:
+    return Timer(gateway, seconds, since, gateway.steps.strands.current(), awaited)
+
+
+def _settle(gateway: Gateway, timer: Timer) -> float:
     try:
-        gateway.link.wait(question.is_answered)
+        if not timer.is_known():
+            gateway.link.wait(timer.is_known)
     finally:
-        owed = _close(question, seconds)
+        owed = timer.close()
     return owed
+
+
+def time_owed(gateway: Gateway, seconds: float, since: float, awaited: object = None) -> float:
+    """For how much longer a timer that was set at `since` has to run, now that it has run out. It waits out a stall."""
+    return _settle(gateway, _own_timer(gateway, seconds, since, awaited))
 
 
 def last_timeout() -> float:
@@ -121,44 +168,61 @@ def last_timeout() -> float:
 
 
 def go_off(
-    gateway: Gateway, loop: Any, seconds: float, is_off: Callable[[], bool], act: Callable[[], object], since: float = 0
+    gateway: Gateway,
+    loop: Any,
+    seconds: float,
+    is_off: Callable[[], bool],
+    act: Callable[[], object],
+    setter: Strand | None = None,
+    since: float = 0,
 ) -> None:
     """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
     if is_off():
         return
     since = since or monotonic() - seconds
-    if owed := transfers.time_owed(seconds, since):
-        loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, since)
-        return
-    if not is_in_doubt(gateway, seconds):
-        act()
-        return
-    question = Question(gateway, seconds)
+    timer = Timer(gateway, seconds, since, setter)
 
     def look() -> None:
         global _unanswered_at
-        if not (is_off() or question.is_answered()):
+        if not (is_off() or timer.is_known()):
             _unanswered_at = monotonic()
             gateway.link.poll()
             loop.call_later(_POLL_SECONDS, look)
-        elif owed := _close(question, seconds):
-            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, since)
+        elif owed := timer.close():
+            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, setter, since)
         elif not is_off():
             act()
 
-    if monotonic() > _unanswered_at + _LOOPS_PATIENCE:
-        gateway.link.wait(question.is_answered, monotonic() + _LOOPS_PATIENCE)
+    if not timer.is_known() and monotonic() > _unanswered_at + _LOOPS_PATIENCE:
+        gateway.link.wait(timer.is_known, monotonic() + _LOOPS_PATIENCE)
     look()
 
 
-def outwait(gateway: Gateway, seconds: float, wait: Callable[[float], object]) -> bool:
+def outwait(
+    gateway: Gateway,
+    seconds: float,
+    wait: Callable[[float], object],
+    awaited: object = None,
+    timer: Timer | None = None,
+) -> bool:
     """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
     since = monotonic() - seconds
-    while not are_green() and (owed := time_owed(gateway, seconds, since)):
+    while not are_green() and (owed := _settle(gateway, timer or _own_timer(gateway, seconds, since, awaited))):
+        timer = None
         _held_until.set(monotonic() + owed)
         if wait(owed):
             return True
     return False
+
+
+def _awaited_future() -> object:
+    """Return the future in whose method this thread is waiting, if it is."""
+    frame: FrameType | None = sys._getframe()
+    while frame and str(frame.f_globals.get("__name__")).startswith("lookahead."):
+        frame = frame.f_back
+    return (
+        frame.f_locals.get("self") if frame and frame.f_globals.get("__name__") == "concurrent.futures._base" else None
+    )
 
 
 def hold_threads(gateway: Gateway, threading: Any) -> None:
@@ -169,19 +233,21 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
         if timeout and timeout > 0:
             _held_until.set(None)
         elif timeout and (left := (_held_until.get() or 0.0) - monotonic()) > 0:
-            return wait(condition, left)  # It is the rest of the same deadline, as in `pool.map`.
+            timeout = left  # It is the rest of the same deadline, as in `pool.map`.
         if (is_notified := wait(condition, timeout)) or not timeout:
             return is_notified
         if isinstance(threading._active.get(get_ident()), threading.Timer):
             gateway.on_timer()
             return False  # It is mostly the watchdog of a command, which no stall holds up.
-        if are_green() or not (is_in_doubt(gateway, timeout) or transfers.time_owed(timeout, monotonic() - timeout)):
+        awaited = _awaited_future()
+        if are_green() or (timer := _own_timer(gateway, timeout, monotonic() - timeout, awaited)).is_due:
             return False
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()
         try:
-            return outwait(gateway, timeout, lambda more: waiter.acquire(True, more)) or waiter.acquire(False)
+            is_woken = outwait(gateway, timeout, lambda more: waiter.acquire(True, more), awaited, timer)
+            return is_woken or waiter.acquire(False)
         finally:
             condition._acquire_restore(state)
             with suppress(ValueError):
@@ -193,30 +259,31 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
     def _(join: Any, thread: Any, timeout: float | None = None) -> None:
         join(thread, timeout)
         if timeout and is_alive(thread):
-            outwait(gateway, timeout, lambda more: join(thread, more) or not is_alive(thread))
+            outwait(gateway, timeout, lambda more: join(thread, more) or not is_alive(thread), thread)
 
 
 class Alarm:
     """The script's timer, if it rings once."""
 
     def __init__(self) -> None:
-        self.seconds, self._due = 0.0, _NEVER
+        self.seconds, self._since, self._due = 0.0, 0.0, _NEVER
 
     def set(self, seconds: float, left: float | None = None) -> None:
         """Call before the timer is set or moved. With no `seconds`, it will not be held."""
         self.seconds, self._due = seconds, monotonic() + (left or seconds) if seconds > 0 else _NEVER
+        self._since = self._due - seconds
 
     def rings(self, gateway: Gateway, frame: FrameType | None) -> bool:
         """A SIGALRM has come. Whether the script's handler is to hear of it."""
         if monotonic() < self._due:
             return True
         self._due = _NEVER
-        if not is_in_doubt(gateway, self.seconds):
+        if not (is_in_doubt(gateway, self.seconds) or gateway.link.slot_waits.covered(0, self._since)):
             return True
         if frame and "pause" in frame.f_code.co_names and is_users(frame.f_code.co_filename):
             return True  # `signal.pause` is over, whether or not a handler runs.
-        if owed := _MOMENT if _is_amid_message(frame) else time_owed(gateway, self.seconds):
-            self.set(self.seconds, owed)
+        if owed := _MOMENT if _is_amid_message(frame) else time_owed(gateway, self.seconds, self._since):
+            self._due = monotonic() + owed
             _signal.setitimer(_signal.ITIMER_REAL, owed)
         return not owed
 

@@ -110,8 +110,7 @@ def install(steps: Steps, gateway: stalls.Gateway, signal: Any) -> None:
             was = steps.readings.recorded("timer had", lambda: was)
         return was
 
-    if not gateway.is_local:
-        stalls.hold_alarms(gateway)
+    stalls.hold_alarms(gateway)
     replace(signal, "alarm", alarm)
     replace(signal, "setitimer", set_timer)
 

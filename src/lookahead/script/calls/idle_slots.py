@@ -58,3 +58,11 @@ def offer(quota: str | None, give_way: Callable[[], None]) -> None:
 def withdraw(quota: str | None, give_way: Callable[[], None]) -> None:
     with _lock:
         _offers[quota].pop(give_way, None)
+
+
+def forget_all() -> None:
+    """For a forked worker, which has none of its parent's threads or responses."""
+    global _lock
+    _lock = RLock()
+    for each in _waiting, _offers, responses:
+        each.clear()

@@ -19,6 +19,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+    from lookahead.script.boundary.slot_waits import Times
     from lookahead.script.calls.tools import Habits
     from lookahead.script.liaison import Liaison
 
@@ -42,14 +43,21 @@ class Slot:
         self._idle_since = inf
         self._gives_way = False  # Its generator has been in a waiting call's way, and keeps no slot across a yield.
         self._watching = allocate_lock()
+        self._times: Times | None = None  # Of its present wait, and of the work that follows.
 
     def ask(self, key: str) -> None:
         self.key = key
         self._liaison.link.inboxes[key] = deque()
-        self._liaison.link.send(Need(key, self._call, None, reading=idle_slots.reading(self._call.quota)))
+        if not self._name:
+            self._liaison.link.slot_waits.begin(self._liaison.steps.strands.current(), key)
+        need = Need(key, self._call, None, reading=idle_slots.reading(self._call.quota))
+        will_request = self._habits.http and not (self.has_sent or self._habits.has_strayed)
+        self._liaison.link.send(need._replace(will_request=will_request))
 
     def line_up(self, name: str, rank: float) -> None:
         self._name, self.rank = name, inf if self.has_sent else rank
+        self._end_times()
+        self._times = self._liaison.link.slot_waits.begin(self._liaison.steps.strands.current())
         lines[self._call.quota].join(self, self._is_async)
 
     def send_need(self) -> None:
@@ -85,6 +93,8 @@ class Slot:
         """It waits no longer."""
         with (line := lines[self._call.quota]).lock:
             line.holders[self] = monotonic()
+            if times := self._times:
+                times.left = monotonic()
             line.stop_waiting(self)
 
     def is_granted(self) -> bool:
@@ -111,6 +121,7 @@ class Slot:
     def release(self, error: str = "", for_request: bool = False) -> None:
         """A tool's requests count against a rate, and its slot only if it has sent something before them."""
         self._habits.gives_way |= for_request and bool(self.key)
+        self._end_times()
         unused = bool(self.request) or (for_request and not self.has_sent)
         if not self._name:
             return self._hand_back(error, unused)
@@ -118,6 +129,11 @@ class Slot:
             self._hand_back(error, unused)
             line.holders.pop(self, None)
             return line.stop_waiting(self)
+
+    def _end_times(self) -> None:
+        times, self._times = self._times, None
+        if times:
+            times.ended = monotonic()
 
     def _hand_back(self, error: str = "", unused: bool = False) -> None:
         key, self.key = self.key, None

@@ -5,16 +5,15 @@ from __future__ import annotations
 import _socket
 import os
 import sys
-from collections import deque
 from contextlib import suppress
-from contextvars import ContextVar
 
 from lookahead.core import marks
 from lookahead.core.errors import say
-from lookahead.core.messages import BORROWS, Call, Forked, Leave, Need
+from lookahead.core.messages import Forked
 from lookahead.process import origin, proc
 from lookahead.process.threads import allocate_lock
-from lookahead.script.children import programs
+from lookahead.script.children import lazy_tools, programs
+from lookahead.script.children.worker_slots import RunEnded, WorkerSlots
 from lookahead.script.link import Link
 from lookahead.script.ordering import sleeps
 from lookahead.script.patches import wrap
@@ -27,7 +26,7 @@ if TYPE_CHECKING:
     from typing import Any, NoReturn
 
     from lookahead.core.marks import Exchange, Tool
-    from lookahead.core.messages import Part, Request
+    from lookahead.core.messages import Request
     from lookahead.script.replay.position import Scope
 
 
@@ -54,12 +53,8 @@ def _orphaned(*_: object) -> NoReturn:
     os._exit(1)
 
 
-class _Ended(Exception):
-    pass
-
-
 def _ended(*_: object) -> NoReturn:
-    raise _Ended
+    raise RunEnded
 
 
 class ChildRuntime:
@@ -76,8 +71,6 @@ class ChildRuntime:
         self._link = Link(listener.detach(), _ended, _ended) if limited is None else None
         self._connecting = allocate_lock()
         self._next: _socket.socket | None = None
-        self._slots: ContextVar[tuple[tuple[str, str], ...]] = ContextVar("lookahead.slots", default=())
-        self._delegated: set[tuple[str, str]] = set()  # The quota and key of each slot whose tool has used a thread.
         when_imported("threading", lambda module: wrap(module.Thread, "start")(self._delegate))
         when_imported(
             "concurrent.futures.thread", lambda pools: wrap(pools.ThreadPoolExecutor, "submit")(self._delegate)
@@ -85,12 +78,11 @@ class ChildRuntime:
         os.register_at_fork(before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child)
 
     def inherit(self, held: frozenset[str]) -> None:
-        self._lent = held
-        self._held: ContextVar[frozenset[str]] = ContextVar("lookahead.held", default=frozenset())
+        self._slots = WorkerSlots(lambda: None if self._is_cut_off() else self._connect(), self._limited, held)
 
     def held(self) -> frozenset[str]:
         """The quotas of which a child that began now might borrow a slot."""
-        return self._lent | self._held.get()
+        return self._slots.held()
 
     def offer(self) -> _socket.socket | None:
         return offer(self._connect())
@@ -98,21 +90,17 @@ class ChildRuntime:
     def call(self, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         if self._is_cut_off():
             return marks.runtime.call(tool, args, kwargs) if marks.runtime else tool.function(*args, **kwargs)
-        key = self._take(tool.name, tool.quota)
-        slot = (tool.quota or "", key or "")
-        held, slots = self._held.set(self._held.get() | {slot[0]}), self._slots.set((*self._slots.get(), slot))
-        try:
-            return tool.function(*args, **kwargs)
-        finally:
-            self._held.reset(held)
-            self._slots.reset(slots)
-            self._delegated.discard(slot)
-            self._give_back(key)
+        code = getattr(tool.function, "__code__", None)
+        is_lazy = bool(getattr(code, "co_flags", 0) & origin.RESUMABLE)
+        with self._slots.in_tool(tool.name, tool.quota, takes_slot=not is_lazy):
+            made = tool.function(*args, **kwargs)
+        if tool.quota and (is_lazy or hasattr(tool.function, "__wrapped__")):
+            return lazy_tools.within(lambda: self._slots.in_tool(tool.name, tool.quota), made)
+        return made
 
     def exchange(self, request: Request, direct: Callable[[], Exchange]) -> Exchange:
         route = self._routes.find(request)
-        key = self._take(route.pattern, route.quota) if route and not self._is_cut_off() else None
-        return _Direct(direct, lambda: self._give_back(key))
+        return self._slots.exchange(request, route.quota if route else None, direct)
 
     def sleep(self, seconds: float) -> None:
         sleeps.plain(seconds)
@@ -121,32 +109,8 @@ class ChildRuntime:
         return None
 
     def _delegate(self, plain: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-        """A tool may wait for its threads, so it gives up its slot once another thread asks for one."""
-        self._delegated.update(self._slots.get())
+        self._slots.delegate()
         return plain(*args, **kwargs)
-
-    def _take(self, name: str, quota: str | None) -> str | None:
-        if not quota or quota in self._held.get() or (self._limited is not None and quota not in self._limited):
-            return None
-        for slot in self._delegated.copy():
-            if slot[0] == quota:
-                self._give_back(slot[1])
-        kind = BORROWS if quota in self._lent or self._limited is None else "slot."
-        link, key = self._connect(), f"{kind}{os.urandom(8).hex()}-{os.getpid()}"
-        inbox = link.inboxes[key] = deque()
-        link.send(Need(key, Call(name, quota, origin.line()), None))
-        try:
-            link.wait(inbox.__len__)
-        except _Ended:
-            marks.runtime = None
-        except BaseException:
-            self._give_back(key)
-            raise
-        return key
-
-    def _give_back(self, key: str | None) -> None:
-        if key and self._link and self._link.inboxes.pop(key, None) is not None and not self._is_cut_off():
-            self._link.send(Leave(key))
 
     def _connect(self) -> Link:
         with self._connecting:
@@ -195,18 +159,6 @@ class ChildRuntime:
             self._listener, self._link, self._connecting = self._next, None, allocate_lock()
             self._note_socket(self._listener)
             self.inherit(self.held())
-
-
-class _Direct:
-    def __init__(self, direct: Callable[[], Exchange], on_close: Callable[[], None]) -> None:
-        self._exchange, self._on_close = direct(), on_close
-
-    def __next__(self) -> Part:
-        return next(self._exchange)
-
-    def close(self) -> None:
-        self._on_close()
-        self._exchange.close()
 
 
 def join() -> None:

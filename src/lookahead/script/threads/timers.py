@@ -44,8 +44,9 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         scope, strand = steps.scope.get(), steps.strands.current()
         if setter == "call_later":
             call_at, when = partial(_after, call_at, when), loop.time() + when
-        if not gateway.is_local and stalls.is_timeout(callback):
-            call_at = partial(_unless_stalled, gateway, call_at)
+        if not steps.detached and stalls.is_timeout(callback, partial(_maker, sys._getframe(2), False, _GO_BETWEENS)):
+            is_aiohttps = getattr(callback, "__qualname__", "") == stalls.AIOHTTPS
+            call_at = partial(_unless_stalled, gateway, None if is_aiohttps else strand, call_at)
         maker = "" if steps.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         is_new = not (maker or steps.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
@@ -84,11 +85,17 @@ def _after(call_later: Any, delay: float, loop: Any, _: float, *args: Any, conte
 
 
 def _unless_stalled(
-    gateway: stalls.Gateway, call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any
+    gateway: stalls.Gateway,
+    setter: Strand | None,
+    call_at: Any,
+    loop: Any,
+    when: float,
+    callback: Any,
+    *args: Any,
+    context: Any,
 ) -> Any:
-    fire = partial(
-        stalls.go_off, gateway, loop, max(0.0, when - loop.time()), lambda: handle.cancelled(), partial(callback, *args)
-    )
+    seconds, act = max(0.0, when - loop.time()), partial(callback, *args)
+    fire = partial(stalls.go_off, gateway, loop, seconds, lambda: handle.cancelled(), act, setter)
     handle: Any = call_at(loop, when, fire, context=context)
     return handle
 

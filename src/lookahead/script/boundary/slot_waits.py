@@ -1,0 +1,90 @@
+"""Keeps a call's wait for a slot, a rate or a provider's pause off the timers that may be timing that call.
+
+A timer covers the calls of the strand that set it, and of the strands which that one has started. It stands still
+while any of those waits. One of them may itself be stuck at its server, with the very slot that the others want. So a
+timer goes off all the same once a call that it covers has been at its server for as long as plain Python would allow.
+"""
+
+from __future__ import annotations
+
+from itertools import count
+from math import inf
+from time import monotonic
+
+from lookahead.core.messages import LEAST_DELAY
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Container
+
+    from lookahead.script.threads.strands import Strand
+
+_MOST_ENDED = 1024  # Calls that are remembered for one strand. All strands are swept after so many more.
+_MEMORY = 600.0  # Seconds for which a strand with no call under way is remembered.
+
+
+class Times:
+    """When one call was needed, left for its server, and ended."""
+
+    __slots__ = "ended", "key", "left", "needed"
+
+    def __init__(self, key: str) -> None:
+        """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
+        self.key, self.needed, self.ended = key, monotonic(), inf
+        self.left = self.needed if key else inf
+
+
+class SlotWaits:
+    def __init__(self, open_keys: Container[str]) -> None:
+        self._open_keys, self._count = open_keys, count(1)
+        self._by_strand: dict[int, list[Times]] = {}
+
+    def begin(self, strand: Strand, key: str = "") -> Times:
+        if not next(self._count) % _MOST_ENDED:
+            self._sweep()
+        times = Times(key)
+        for name in {0, strand.name, *strand.lineage}:
+            self._by_strand.setdefault(name, []).append(times)
+        return times
+
+    def covered(self, name: int, since: float) -> list[Times]:
+        """Return the calls of this strand and its offspring that may have been under way since that time."""
+        calls, now = self._by_strand.get(name, []).copy(), monotonic()
+        for call in calls:
+            if call.ended == inf and call.key and call.key not in self._open_keys:
+                call.ended = now
+        return [call for call in calls if call.ended >= since]
+
+    def _sweep(self) -> None:
+        for name, calls in self._by_strand.copy().items():
+            if not self.covered(name, monotonic() - _MEMORY):
+                self._by_strand.pop(name, None)
+            elif (old := len(calls) - _MOST_ENDED) > 0:
+                calls[:old] = [call for call in calls[:old] if call.ended == inf]
+
+
+def learn(calls: list[Times], answer: list[bytes]) -> None:
+    """Take in what `gateway.delays` says of those calls that it has held back."""
+    by_key, now = {call.key.encode(): call for call in calls}, monotonic()
+    for call in calls:
+        call.left = min(call.left, now) if call.key else call.left  # Another gateway may have sent it since.
+    for key, *ages in map(bytes.split, answer):
+        call = by_key[key]
+        call.needed, call.left, call.ended = (now - float(age) for age in ages)
+
+
+def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Times]) -> float:
+    """Return for how much longer a timer of this length has to run, if it was set at the time `since`.
+
+    Of the `calls` that it covers, it is known to be waiting for those that are `awaited`.
+    """
+    now = monotonic()
+    timed = [call for call in awaited if call.ended == inf] or [call for call in calls if call.ended == inf]
+    if any(now - call.left >= seconds + max(0.0, since - call.needed) for call in timed):
+        return 0.0
+    lost, counted_to = 0.0, -inf
+    for began, ended in sorted((call.needed, min(call.left, call.ended, now)) for call in calls if call.ended >= since):
+        if ended - began > LEAST_DELAY and ended > counted_to:
+            lost, counted_to = lost + ended - max(began, counted_to), ended
+    owed = since + seconds + lost - now
+    return max(min(owed, seconds), LEAST_DELAY) if lost and owed > 0 else 0.0
