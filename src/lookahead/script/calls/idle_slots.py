@@ -1,7 +1,7 @@
 """Slots that the script holds while it does something else, so that it never waits for ever on one of its own.
 
 A response from the script's own transport is read only as the script asks for it, and a generator runs only when it is
-advanced. Each says here how it could give way, which it is told to do once another call of its quota is waiting.
+advanced. Each says here how it could give way, which it is told to do once another call under a quota is waiting.
 """
 
 from __future__ import annotations
@@ -37,7 +37,7 @@ def wanted(quota: str | None) -> Iterator[None]:
     try:
         with _lock:
             _waiting[quota] += 1
-            offers = _offers.pop(quota, {})
+            offers = [offer for its in (list(_offers) if quota else ()) for offer in _offers.pop(its)]
         for give_way in offers:
             give_way()
         yield

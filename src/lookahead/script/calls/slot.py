@@ -30,7 +30,7 @@ _LOOK = 0.05
 
 class Slot:
     def __init__(self, liaison: Liaison, call: Call, habits: Habits, is_async: bool) -> None:
-        self._liaison, self._call, self._habits, self._is_async = liaison, call, habits, is_async
+        self._liaison, self._call, self._habits, self.is_async = liaison, call, habits, is_async
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
@@ -58,7 +58,7 @@ class Slot:
         self._name, self.rank = name, inf if self.has_sent else rank
         self._end_times()
         self._times = self._liaison.link.slot_waits.begin(self._liaison.steps.strands.current())
-        lines[self._call.quota].join(self, self._is_async)
+        lines[self._call.quota].join(self, self.is_async)
 
     def send_need(self) -> None:
         """Each has its own key, since the grant of an earlier one may be on its way."""
@@ -75,7 +75,7 @@ class Slot:
         return self._hand_back(unused=True)
 
     def gives_way_at_once(self) -> bool:
-        return not self._is_async or (self._habits.gives_way and not self._habits.has_strayed)
+        return not self.is_async or (self._habits.gives_way and not self._habits.has_strayed)
 
     def sends(self) -> None:
         """From here on, no other thread takes its slot away."""

@@ -5,7 +5,8 @@ call waits behind one of lower rank that has sent nothing yet. That one gives it
 request has the highest rank, as has a tool that is about to send. Another's grows with the number of tools it is in.
 
 A task cannot wait for a slot as it writes to a socket. So one that may yet do so gives its slot up only after a while.
-So does a tool whose commands have ended.
+So does a tool whose commands have ended. After a longer while, a task does so for a call of another quota too, which it
+may be waiting for, as the tasks of other runs wait for its own.
 """
 
 from __future__ import annotations
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
         rank: float
         has_sent: bool
         asks: int
+        is_async: bool
 
         def is_idle(self) -> bool: ...
         def gives_way_at_once(self) -> bool: ...
@@ -40,12 +42,14 @@ if TYPE_CHECKING:
 _MOST_ASKING = 32  # Of the tasks that have yet to begin, since each request sends them to the back.
 _MOST_STEPS_BACK = 8
 _PATIENCE, _LONGEST_WORK = 2.0, 600.0  # Seconds in a call's way: for an idle tool, and for one that may be at work.
+_OTHERS_PATIENCE = 10.0
 _LOOK = 0.1
 
 
 class Line:
+    lock = RLock()  # One for all, since a call looks at every line.
+
     def __init__(self) -> None:
-        self.lock = RLock()
         self.holders: dict[Slot, float] = {}  # Since when each has had its slot.
         self._behind: list[tuple[float, float, Callable[[], object]]] = []  # Calls that have spared one: see `_watch`.
         self._tasks: dict[Slot, None] = {}  # Those that wait, and are inside no tool.
@@ -69,18 +73,27 @@ class Line:
     @contextmanager
     def going_first(self, may_wait: Callable[[], object], rank: float = inf) -> Iterator[None]:
         """Around the asking for a slot. `may_wait` says later whether the call may still be without one."""
+        for line in lines.copy().values():
+            if line is not self and line.holders:
+                line._note_behind(may_wait, -inf, [*islice(line.holders.copy(), 1)])
         try:
             with self.lock:
                 self._passing += 1
-                if rank and (spared := self._clear_way(rank)):
-                    self._behind.append((monotonic(), rank, may_wait))
-                    if len(self._behind) == 1:
-                        spared[0].start_thread(self._watch)
+                if rank:
+                    self._note_behind(may_wait, rank, self._clear_way(rank))
             yield
         finally:
             with self.lock:
                 self._passing -= 1
                 self._ask()
+
+    def _note_behind(self, may_wait: Callable[[], object], rank: float, spared: list[Slot]) -> None:
+        """A call of another quota has the rank `-inf`."""
+        with self.lock:
+            if spared:
+                self._behind.append((monotonic(), rank, may_wait))
+                if len(self._behind) == 1:
+                    spared[0].start_thread(self._watch)
 
     def _clear_way(self, rank: float) -> list[Slot]:
         """Returns some that may still be in the way. The first in line steps back only so often, lest it starve."""
@@ -103,7 +116,9 @@ class Line:
                 for slot, since in self.holders.copy().items():
                     above = [began[rank] for rank in began if rank > slot.rank or rank == inf]
                     in_the_way = now - max(since, min(above, default=now))
-                    if in_the_way > _LONGEST_WORK or (in_the_way > _PATIENCE and slot.is_idle()):
+                    in_others_way = now - max(since, began.get(-inf, now))
+                    is_due = in_the_way > _PATIENCE or (slot.is_async and in_others_way > _OTHERS_PATIENCE)
+                    if max(in_the_way, in_others_way) > _LONGEST_WORK or (is_due and slot.is_idle()):
                         slot.give_way()
                 if not self._behind:
                     return
