@@ -100,6 +100,7 @@ def test_a_client_that_retries_it_goes_on(place, call):
     "line",
     [
         "print(pay(own))",
+        "print(tool(prefetch=True)(pay)(own))",
         "print(pay(), flush=True)",
         "print(pay(), file=open('results', 'a'), flush=True); print(open('results').read(), end='')",
         "file = open('results', 'a'); print(pay(), file=file, flush=True); print(open('results').read(), end='')",

@@ -445,3 +445,72 @@ def test_a_cancelled_request_does_not_make_a_later_call_time_out(scripts, box):
         asyncio.run(main())
     """
     assert run(scripts, box, source, 1) == "15\n"
+
+
+def test_a_tool_gives_its_slot_to_others_while_it_waits_for_another_quota(scripts, box):
+    """The worker stands for another run. It has the only `other` slot until it has had the only `box` slot."""
+    source = """
+        import threading
+        context = multiprocessing.get_context("fork")
+        has_other, has_box = context.Event(), context.Event()
+
+        def rival():
+            (asking := threading.Thread(target=lambda: (has_box.wait(), ask()))).start()
+            tool(quota="other")(lambda: (has_other.set(), asking.join()))()
+
+        @tool(prefetch=True, quota="other")
+        async def search():
+            return 3
+
+        @tool(prefetch=True, quota="box")
+        async def answer():
+            has_box.set()
+            return await search()
+
+        context.Process(target=rival).start(), has_other.wait()
+        print(asyncio.run(answer()))
+    """
+    assert run(scripts, box, source, 1) == "3\n"
+
+
+def test_workers_whose_tools_of_two_quotas_call_each_other_go_on(scripts, box):
+    source = """
+        context = multiprocessing.get_context("fork")
+        both = context.Barrier(2)
+
+        def nest(outer, inner):
+            return tool(quota=outer)(lambda: (both.wait(), tool(quota=inner)(lambda: 1)())[1])()
+
+        with context.Pool(2) as pool:
+            print(sum(pool.starmap(nest, [("box", "other"), ("other", "box")], 1)))
+    """
+    assert run(scripts, box, source, 1) == "2\n"
+
+
+@pytest.mark.parametrize("quota", ["box=1", "box[key:abcd]=1"])
+def test_each_kind_of_tool_in_a_worker_keeps_to_the_quota_of_its_request(scripts, box, quota):
+    source = """
+        KEY = {"Authorization": "abcd"}
+
+        @tool(quota="box")
+        def plain():
+            return requests.get(URL + "/work", headers=KEY).text.split()
+
+        @tool(quota="box")
+        def lines():
+            for line in requests.get(URL + "/work", headers=KEY, stream=True).iter_lines(1):
+                yield requests.get(URL + "/quick", headers=KEY)
+
+        @tool(quota="box")
+        async def awaited():
+            return (await httpx.AsyncClient(timeout=None).get(URL + "/work", headers=KEY)).text.split()
+
+        def work(n):
+            return len([plain, lambda: list(lines()), lambda: asyncio.run(awaited())][n % 3]())
+
+        with multiprocessing.get_context("fork").Pool(6) as pool:
+            print(sum(pool.map(work, range(6), 1)))
+    """
+    script = scripts.write(HEAD + textwrap.dedent(source))
+    outcome = scripts.ahead(script, f"http://127.0.0.1:{box.server_port}", options=["--quota", quota])
+    assert (outcome.stdout, box.peak) == ("18\n", 1), outcome.stderr

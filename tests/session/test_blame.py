@@ -179,3 +179,14 @@ def test_a_prompt_that_fails_does_not_stop_its_quota(status, most):
 
     provider = Scripted(lambda key: key == "long" and (status, (), {}))
     assert play(scenario, provider, limit=Limit(input_tokens=30_000)) == 200
+
+
+def test_a_spent_models_pause_is_not_sat_out_for_guesses_that_were_all_used():
+    async def scenario(fleet):
+        run = Run(fleet, "run")
+        run.script._request = lambda key: chat(messages=key, model=key.split()[0])
+        run.guess(keys := [f"{model} {n}" for model in ("healthy", "spent") for n in range(3)])
+        return [await run.ask(key) for key in keys[:4]][-1]
+
+    status, seconds = play(scenario, Scripted(lambda key: key.startswith("spent") and TOO_MANY))
+    assert status == 429 and seconds < 3

@@ -37,6 +37,7 @@ class FlightOwner(Protocol[F]):
     own: Request | None
     asked: Need | None
     sent: float
+    url: str
     reading: tuple[str, ...]
     needed_at: float | None
     inherited: bool

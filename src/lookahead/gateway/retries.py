@@ -18,6 +18,7 @@ from lookahead.gateway.hosts import Host
 from lookahead.gateway.interfaces import Pausable
 from lookahead.gateway.verdicts import Verdict
 from lookahead.quota.congestion import LONGEST_PAUSE, Phase
+from lookahead.quota.footprint import COMMON_PAUSE
 
 _BACK_OFF = (0.05, 0.4, 2.0, 8.0)  # A guess that fails once more than this waits for the script.
 _MOST_REFUSALS = 8  # So does one that is refused more often than this.
@@ -51,6 +52,7 @@ class Retries:
 
     def __init__(self) -> None:
         self.not_before = 0.0  # On the monotonic clock.
+        self._refused: Flight | None = None  # Its last try, if that was told to wait for long.
         self._failures = self._refusals = self._resends = 0
         self._gives_up_at: float | None = None
         self._paused: Host | None = None
@@ -153,6 +155,19 @@ class Retries:
                 gate.stir()
         return None
 
+    def hold(self, needed_at: float) -> float:
+        """Return after how many seconds to ask again whether a needed call may go, or 0 if it may.
+
+        Nobody sits out a long pause that turns out to owe nothing to guesses: the script may have something else to do.
+        """
+        left = self.not_before - time.monotonic()
+        if left <= 0 or not (flight := self._refused) or time.time() > max(needed_at, flight.ended_at) + _LATELY:
+            return left
+        if flight.blames_guesses(pause=left) or flight.blames_estimates():
+            return min(left, _LOOK)
+        self.not_before = 0.0
+        return 0.0
+
     def end(self) -> None:
         """The call has its result, or is given up."""
         if self._paused:
@@ -163,6 +178,7 @@ class Retries:
             self._stopped = None
 
     def _obey(self, flight: Flight) -> None:
+        self._refused = flight if (flight.retry_after or 0.0) > COMMON_PAUSE else None
         if flight.retry_after and flight.retry_after <= LONGEST_PAUSE:
             self.not_before = time.monotonic() + flight.retry_after
 

@@ -90,7 +90,7 @@ class Liaison:
 
     def wait(self, ready: Callable[[], object], key: str | None, deadline: float | None = None) -> None:
         """Wait for the agent. On the main thread, that is also the time to fork a snapshot."""
-        if self.home.is_local:
+        if not self._overdue.hears_clocks:
             return self._wait(ready, key, deadline)
         return self._overdue.wait(self._wait, ready, key, deadline)
 

@@ -9,7 +9,8 @@ That goes for the strands that supervise the side effect: the main one, and thos
 any other does, such as a heartbeat or the next worker of a pool, counts only against its own side effects.
 
 A stall, a move or a folder's transfer may also have used the deadline up beforehand. So a request that looks like a
-second try parks if any of those has come since the script first read a clock: see `second_tries`.
+second try parks if any of those has come since the script first read a clock: see `second_tries`. If it equals the
+first try, so it does after a side effect's wait for a slot, in a local run too.
 """
 
 from __future__ import annotations
@@ -83,10 +84,10 @@ def note_sent() -> None:
 
 
 class Overdue:
-    def __init__(self, gateway: stalls.Gateway, watch_clocks: Callable[[], None]) -> None:
+    def __init__(self, gateway: stalls.Gateway, watch_clocks: Callable[[], None], has_quotas: bool) -> None:
         """`watch_clocks` makes the clocks call `read_clock` again, if a busy loop has had them stop."""
         self._gateway, self._watch_clocks, self._lock = gateway, watch_clocks, RLock()
-        self.hears_clocks = not gateway.is_local
+        self.hears_clocks = has_quotas or not gateway.is_local
         gateway.on_timer = self.timer_rang
         self._tries = second_tries.SecondTries(gateway.steps)
         self._answered_at = -_NEVER
@@ -151,7 +152,7 @@ class Overdue:
     def reach(self, step: trail.Step, is_new: bool) -> None:
         """Call at each step. Park before a side effect that a stall may have led to, or leave that to `blames`."""
         gateway = self._gateway
-        if gateway.is_local:
+        if not self.hears_clocks:
             return
         with self._lock:
             deadline_from = self._tries.reach(step, is_new)
@@ -205,7 +206,11 @@ class Overdue:
     def _is_hasty_retry(self) -> bool:
         """Tell whether this strand's request is a second try whose deadline may have counted the runtime's own time."""
         effect = _current.get()
-        if not effect or effect.deadline_from is None or not self._has_lost_time(effect.deadline_from):
+        if not effect or (since := effect.deadline_from) is None:
+            return False
+        if not (
+            self._has_lost_time(since) or (self._tries.count_equals(effect.step.asked) > 1 and self._has_queued(since))
+        ):
             return False
         self._gateway.link.wait(bool, monotonic() + _QUIET)  # The first try may be only about to leave.
         for other in waiting.copy():
@@ -215,19 +220,32 @@ class Overdue:
 
     def _has_lost_time(self, since: float) -> bool:
         """Tell whether the run has been restarted, has transferred a large folder or has stalled since that time."""
+        if self._gateway.is_local:
+            return False
         if since == second_tries.EARLIER_ATTEMPT or transfers.any_since(since):
             return True
-        question = stalls.Question(self._gateway, monotonic() - since)
+        return bool(self._await(stalls.Question(self._gateway, monotonic() - since)))
+
+    def _has_queued(self, since: float) -> bool:
+        """Tell whether a side effect has had to wait for its quota since that time."""
+        effects = [
+            call for call in self._gateway.link.slot_waits.covered(_MAIN, since) if call.key.startswith("effect.")
+        ]
+        if effects:
+            self._await(stalls.Question(self._gateway, 0.0, effects))
+        return any(min(call.left, call.ended, monotonic()) - call.needed >= _QUIET for call in effects)
+
+    def _await(self, question: stalls.Question) -> float:
         try:
             self._gateway.link.wait(question.is_answered)
         finally:
             owed = question.close()
-        return bool(owed)
+        return owed
 
     # Asking the gateway.
 
     def _unanswered(self) -> list[_Effect]:
-        if self._gateway.steps.detached:  # A fork has none of the threads that wait.
+        if self._gateway.is_local or self._gateway.steps.detached:  # A fork has none of the threads that wait.
             return []
         now = monotonic()
         return [effect for effect in waiting.copy() if now - self._quiet_since(effect) >= _QUIET]

@@ -77,8 +77,8 @@ _LOOK_SECONDS = 0.05
 _LONGEST_BATCH = 0.6  # Seconds for which the gateway may hold data that has come.
 _RETRY = (
     "has not been sent. The script went on while an earlier side effect had no answer, and a stall of the cluster, "
-    "a restart, a move or a folder's transfer may have used up its deadline. So this may be a retry that would repeat "
-    "it. If so, settle this one as the first turned out, and otherwise as not done"
+    "a restart, a move, a folder's transfer or a wait for a quota may have used up its deadline. So this may be a "
+    "retry that would repeat it. If so, settle this one as the first turned out, and otherwise as not done"
 )
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
@@ -412,7 +412,9 @@ class Response:
             about = parks.describe(self._step._replace(shown=shown), self._scope, None, "", is_unknown=need.effect)
             need = need._replace(may_repeat=self._may_repeat, is_consumed=self._is_consumed, about=about)
         if need.effect:
-            need = need._replace(may_retry=parts.refusals.can_watch(), url="" if relayed else request.url)
+            need = need._replace(may_retry=parts.refusals.can_watch())
+        if not relayed:
+            need = need._replace(url=request.url)
         try:
             if fetch := parts.alone.start(need):
                 self._fetch = fetch

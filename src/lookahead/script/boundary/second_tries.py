@@ -83,6 +83,9 @@ class SecondTries:
         self._requests.append(new)
         return min(starts, default=None)
 
+    def count_equals(self, asked: str) -> int:
+        return sum(request.asked == asked for request in self._requests.copy())
+
     def _repeats(self, watcher: int, first: _Request, second: _Request) -> bool:
         """Tell whether the `watcher` strand's look at the time may have made it repeat `first` as `second`."""
         if second.strand == watcher and watcher in first.watchers and first.asked == second.asked:
