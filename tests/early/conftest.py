@@ -78,8 +78,9 @@ class World(ThreadingHTTPServer):
         self.model.socket.listen(self.request_queue_size)
         self.awaits = lambda: True  # What else has to have been sent before the first answer.
 
-    def run(self, source, ahead=True, held=True, **how):
+    def run(self, source, ahead=True, held=True, crashes=False, **how):
         self.log, self.state, self.is_through = [], {}, threading.Event()
+        self.is_ahead, self.was_held = ahead, not held
         self.folder = Path(tempfile.mkdtemp(dir=self.scripts.folder.parent))
         if not (ahead and held):
             self.is_through.set()
@@ -88,6 +89,10 @@ class World(ThreadingHTTPServer):
         how |= {"env": env, "cwd": self.folder, "timeout": 240}
         if not ahead:
             how.pop("options", None)
+        if crashes:
+            first = self.scripts.ahead(script, **how | {"env": env | {"CRASH": "1"}})
+            assert first.code == -9
+            how["run"] = first.run
         outcome = (self.scripts.ahead if ahead else self.scripts.plain)(script, **how)
         assert outcome.code == 0, outcome.stderr
         assert self.was_held, "the shadow did not get to the script's end"

@@ -1,6 +1,12 @@
 """The shadow sends no side effect: not what a tool returns or hands on, nor what only looks like a model call."""
 
+import textwrap
+
 import pytest
+from early.test_lanes import model
+from support.waiting import wait_until
+
+__all__ = ["model"]
 
 WORK = """
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +64,76 @@ async def main():
 
 asyncio.run(main())
 """,
+    "a side effect's generator, as a context manager": """
+import contextlib
+
+@contextlib.contextmanager
+@tool
+def sandbox():
+    try:
+        yield act("open")
+    finally:
+        act("close")
+
+@tool(prefetch=True)
+def evaluate(prompt):
+    with sandbox():
+        return ask(prompt)
+
+print(evaluate(FIRST))
+""",
+    "a side effect's generator that is running": """
+@tool
+def claim():
+    yield ask(FIRST)
+    yield act("a")
+
+print(tool(prefetch=True)(lambda: [item for item in claim()])())
+""",
+    "a map that the tool in progress was given": """
+def open_ticket(prompt):
+    return ask(prompt) + act(prompt + "!")
+
+print(tool(prefetch=True)(lambda items: " ".join(items))(map(open_ticket, [FIRST, "b"])))
+""",
+    "the user's own iterables": """
+class Rows:
+    def __iter__(self):
+        yield act("a")
+
+class Feed:
+    def __next__(self):
+        return act("b")
+
+if ask("doubt") == "never":
+    tool(prefetch=True)(lambda rows: list(rows))(Rows()), tool(prefetch=True)(lambda feed: next(feed))(Feed())
+""",
+    "a thread with a copy of the tool's context": """
+import contextvars
+
+@tool(prefetch=True)
+def plan():
+    threading.Thread(target=contextvars.copy_context().run, args=(act, "a")).start()
+
+if ask("doubt") == "never":
+    plan()
+""",
+    "tasks that are left running": """
+import notifier
+
+@tool(prefetch=True)
+async def plan(client, waits):
+    asyncio.create_task(client.post(URL + "/act", json="a"))
+    asyncio.create_task(asyncio.to_thread(act, "b"))
+    task = asyncio.create_task(act_later("c"))
+    if waits:
+        await task
+    notifier.send_soon(URL + "/act", "d")
+    await client.get(URL + "/page")
+
+if ask("doubt") == "never":
+    asyncio.run(plan(httpx.AsyncClient(trust_env=False), False))
+""",
     "a pool's job": """
 @tool(prefetch=True)
 def plan(n):
@@ -92,7 +168,67 @@ def send_soon(url, text):
 @pytest.mark.parametrize("case", HANDED_ON)
 def test_work_that_a_tool_hands_on_is_a_side_effect(world, scripts, case):
     library = scripts.write(NOTIFIER, "site-packages/notifier.py").parent
-    world.same(f"sys.path.append({str(library)!r})\nimport httpx; httpx.Client()" + WORK + HANDED_ON[case])
+    work = WORK.replace('ask("first")', 'FIRST = "first"') if "FIRST" in HANDED_ON[case] else WORK
+    world.same(f"sys.path.append({str(library)!r})\nimport httpx; httpx.Client()" + work + HANDED_ON[case])
+
+
+def test_a_package_that_sends_from_c_as_it_is_imported_does_so_once(world, scripts):
+    scripts.write("", "site-packages/acme/settings.py")
+    package = """
+        import io, os, pycurl, acme.settings
+        request = pycurl.Curl()
+        request.setopt(pycurl.URL, os.environ["WORLD"] + "/act"), request.setopt(pycurl.WRITEDATA, io.BytesIO())
+        request.perform()
+    """
+    library = scripts.write(package, "site-packages/acme/__init__.py").parents[1]
+    # Each time in a prompt makes for a new snapshot, and each answer waits for that snapshot's guess.
+    world.answer = lambda request: (
+        str(request.body).startswith("at ")
+        and wait_until(lambda: not world.is_ahead or any(one.body == f"after {request.body}" for one in world.log))
+        and None
+    )
+    world.same(f"""
+        sys.path.append({str(library)!r})
+        ask("first")
+        for _ in range(2):
+            now = f"at {{time.time()}}"
+            ask(now), ask(f"after {{now}}")
+        import acme
+    """)
+
+
+LANES = {
+    "a side effect's generator": """
+        @contextlib.contextmanager
+        @tool
+        def session():
+            try:
+                yield
+            finally:
+                act("close")
+
+        @tool(prefetch=True)
+        def main():
+            with session():
+                return [ask(item) for item in items()]
+    """,
+    "an iterable": """
+        class Rows:
+            def __init__(self, item):
+                self.item = item
+
+            def __iter__(self):
+                yield act(self.item)
+
+        def main():
+            return [(ask(item), tool(prefetch=True)(lambda rows: len(list(rows)))(Rows(item))) for item in items()]
+    """,
+}
+
+
+@pytest.mark.parametrize("case", LANES)
+def test_lanes_send_no_side_effect_from_inside_a_tool(model, case):
+    model.compare("import contextlib\nfrom lookahead import tool\n" + textwrap.dedent(LANES[case]))
 
 
 def test_coroutines_that_a_tool_awaits_are_its_own(world):

@@ -19,6 +19,9 @@ def read_in_folder():
 def read_file():
     return libc.read(libc.open(b"file", 0), ctypes.create_string_buffer(99), 99)
 
+def take(fd):
+    libc.read(fd, ctypes.create_string_buffer(1), 1)
+
 def wait():
     libc.usleep(5000)
 """
@@ -53,11 +56,16 @@ def test_a_lookup_waits_for_a_wait_in_c_that_is_over_at_once(world, package):
     world.same(package + "ask('first')\nc_code.wait()\nprint(look('/state'))")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="another thread's hold on the GIL looks just like a wait")
 def test_a_lookup_waits_for_a_brief_wait_in_c_beside_another_thread(world, package):
     answer_by_first(world)
     thread = "threading.Thread(target=time.sleep, args=[999], daemon=True).start()\n"
     world.same(package + thread + "ask('first')\nc_code.wait()\nprint(look('/state'))")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it is seen only if the thread loses its core by chance")
+def test_a_lookup_waits_for_a_read_in_c_that_does_not_block(world, package):
+    answer_by_first(world)
+    world.same(package + "r, w = os.pipe()\nos.write(w, b'.')\nask('first')\nc_code.take(r)\nprint(look('/state'))")
 
 
 def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):

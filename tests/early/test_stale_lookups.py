@@ -28,6 +28,37 @@ os.mkdir("store")
 # Each has what comes before the first call, and what comes after it.
 CASES = {
     "an event with a timeout": ("", "done.wait(60); print(status())"),
+    "a log's request": (
+        "import logging.handlers; logging.root.addHandler(logging.handlers.HTTPHandler(URL[7:], '/act'))",
+        "logging.warning('checked'); print(status())",
+    ),
+    "a read of a pipe": ("r, w = os.pipe(); os.write(w, b'.')", "os.read(r, 1); print(status())"),
+    "a read of a pipe as a file": ("r, w = os.pipe(); os.write(w, b'.'); f = open(r)", "f.read(1); print(status())"),
+    "a read of a socket pair": ("a, b = socket.socketpair(); a.send(b'.')", "b.recv(1); print(status())"),
+    "a query of a database that another program has changed": (
+        "import _sqlite3, sqlite3; db, other = sqlite3.connect('d'), _sqlite3.Connection('d')",
+        "tool(writes='x')(other.executescript)('create table t (n)'); db.execute('select 1'); print(status())",
+    ),
+    "a file whose name needs escapes": (
+        "",
+        "open('Q3 r\\xe9sum\\xe9, final', 'w').close(); print(look('/state', {'in': 'Q3 r\\xe9sum\\xe9, final'}))",
+    ),
+    "a pool in a tool that names its reads": (
+        "",
+        """
+@tool(prefetch=True, reads="index")
+def view():
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(status).result()
+
+tool(writes="index")(http)("/act", 1)
+print(view())
+""",
+    ),
+    "a commit to a database that a tool opened": (
+        "import sqlite3; db = tool(writes='x')(lambda: sqlite3.connect('d'))()",
+        "db.execute('create table t (n)'); print(read())",
+    ),
     "an unmarked request to another URL": ("", "http('/act', 1); print(status())"),
     "a lookup with the words of a model call": (
         "",
@@ -430,3 +461,17 @@ def test_a_lookup_that_was_sent_before_a_wait_is_asked_again(world, case):
     world.awaits = lambda: world.sent("/state")
     before, wait = UNFORESEEN[case]
     assert world.run(f"{ELSEWHERE}{before}\nask('first')\n{wait}\nprint(look('/state'))") == "answered\n"
+
+
+@pytest.mark.parametrize("quota", [None, "model"])
+def test_a_resume_keeps_no_read_that_the_script_had_not_reached(world, quota):
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: any(request.body == "too early" for request in world.log)
+    source = f"""
+        notes = open("notes.txt", "a")
+        print(ask("first"), file=notes, flush=True)
+        if ask("review") and os.environ.get("CRASH"):
+            os.kill(os.getpid(), 9)
+        print(ask(tool(prefetch=True, quota={quota!r}, reads='notes.txt')(http)('/state')))
+    """
+    assert world.run(source, crashes=True, options=["--run-id", "r"]) == "<answered>\n"

@@ -165,3 +165,29 @@ def test_they_run_though_the_script_has_a_class_of_its_own_for_sqlite(attempts):
     last = "class Last:\n    def __del__(self): print('bye')\nlast = Last()\n"
     attempts.write(own + last + "sqlite3.connect('a.db', factory=Own).close()")
     assert attempts.finish() == "bye\n"
+
+
+def test_one_may_wait_for_its_child_in_another_module(attempts, scripts):
+    scripts.write("import os, signal" + HELPER, "held.py")
+    attempts.write("import held")
+    outcome = attempts.run()
+    assert (outcome.code, outcome.stdout) == (0, "bye\n")
+
+
+@pytest.mark.parametrize("holder", ["sqlite3.register_adapter(set, keep)", "warnings.formatwarning = keep"])
+def test_globals_are_finalized_though_a_standard_module_holds_them(scripts, holder):
+    script = scripts.write(f"""
+        import bz2, sqlite3, warnings
+
+        class Last:
+            def __del__(self):
+                print("bye", bz2.__name__)
+
+        keep, last = lambda *_: "", Last()
+        {holder}
+        out = bz2.open("out", "wt")
+        out.write("row")
+    """)
+    outcome = scripts.ahead(script)
+    assert (outcome.stdout, outcome.stderr) == ("bye bz2\n", "")
+    assert bz2.decompress((outcome.cwd / "out").read_bytes()) == b"row"

@@ -1,6 +1,5 @@
 """The value of a function with no mark is taken from a sealed worker only if that is as good as calling it."""
 
-import contextlib
 import gc
 import os
 import random
@@ -10,14 +9,14 @@ import time
 import types
 
 import pytest
+from support.workers import in_a_worker, offering
 
 from lookahead.core import stubs
 from lookahead.core.messages import Adopted, Worked
 from lookahead.purity import workers
 from lookahead.purity.unmarked import inputs_of
 from lookahead.script.adoption import Adoption
-from lookahead.shadow.processes import addresses, links, offers, seal
-from lookahead.shadow.processes.filters import compile_filters
+from lookahead.shadow.processes import addresses, links, seal
 
 PRELUDE = """
 import builtins, codecs, collections, dataclasses, difflib, functools, hashlib, io, json, math, os, random, re
@@ -68,44 +67,6 @@ class Link:
 
     def poll(self):
         pass
-
-
-def in_a_worker(work, has_seal=True):
-    """Yield what `work(link)` sends from a fork that is set up as a worker is."""
-    program = compile_filters().sealed
-    reading, writing = os.pipe()
-    if not (child := os.fork()):
-        try:
-            gc.freeze()
-            signal.signal(signal.SIGSEGV, signal.SIG_DFL)
-            seal.program, offers._MOST_COST = program * has_seal, float("inf")
-            offers.watch_this_process()
-            seal.prepare()
-            work(writing)
-        finally:
-            os._exit(0)
-    os.close(writing)
-    try:
-        yield from links.receive(reading)
-    finally:
-        os.close(reading)
-        os.kill(child, signal.SIGKILL)
-        os.waitpid(child, 0)
-
-
-def offering(function):
-    def work(link):
-        offer = offers.Offer(function, ("some text",), {})
-
-        def run(compute, own_link):
-            with contextlib.suppress(Exception):
-                compute()
-            links.send(own_link, offer.refusal)
-
-        if offer.refusal or not offer.run_apart(run, link, may_cancel=True):
-            links.send(link, offer.refusal)
-
-    return work
 
 
 @pytest.fixture

@@ -300,3 +300,22 @@ def test_a_fork_that_replay_has_started_again_gets_its_signal(attempts):
     """)
     attempts.crash()
     assert attempts.finish() == "[9]\n"
+
+
+def test_a_worker_is_not_cut_off_by_another_threads_first_call(scripts):
+    script = scripts.write("""
+        import os, socket
+        from lookahead.script.children.child import ChildRuntime
+
+        listener, peer = socket.socketpair()
+        worker, fstat = ChildRuntime(listener, {"model"}, frozenset(), None), os.fstat
+
+        def as_another_thread_connects(fd):
+            os.fstat = fstat
+            worker._note_socket(peer)
+            return fstat(fd)
+
+        os.fstat = as_another_thread_connects
+        print(worker._is_cut_off())
+    """)
+    assert scripts.plain(script).stdout == "False\n"

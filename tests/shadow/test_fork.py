@@ -76,13 +76,13 @@ def test_a_fork_that_is_stuck_on_a_lock_ends(scripts, which):
 
 LEARNS = """
 import sys, threading
-from lookahead.shadow.processes import snapshot
+from lookahead.shadow.processes import nursery
 from lookahead.shadow.processes.protocol import Facts, Renew
 
 has_begun, may_end = threading.Event(), threading.Event()
 (importer := threading.Thread(target=__import__, args=["slow"])).start(), has_begun.wait()
 for _ in range(2):
-    snapshot._learn(Renew(Facts.none(), (), ("outer",)))
+    nursery._learn(Renew(Facts.none(), (), ("outer",)))
     print("outer" in sys.modules), may_end.set(), importer.join()
 """
 

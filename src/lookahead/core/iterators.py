@@ -1,47 +1,62 @@
-"""Iterators that run other code as they are gone through. That code is no part of the tool that is given one."""
+"""Iterables that run other code as they are gone through. That code is no part of the tool that is given one."""
 
 from __future__ import annotations
 
 import gc
 import sys
+from itertools import islice
 from types import AsyncGeneratorType, FrameType, FunctionType, GeneratorType, MethodType
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Iterable, Iterator, Sequence
     from typing import Any
 
+METHODS = "__iter__", "__next__", "__aiter__", "__anext__"
+_DATA = frozenset({str, bytes, int, float, bool, type(None), list, tuple, dict})
 _DEEPEST, _WIDEST = 6, 64
 _CALLS_TOOLS = "lookahead.script.calls.wrappers"  # What is beyond its frame is outside the tool.
 
 
 def is_lazy(value: Any) -> bool:
     kind = type(value)
-    return kind in (GeneratorType, AsyncGeneratorType, map, filter, zip, enumerate) or kind.__module__ == "itertools"
+    is_built_in = kind in (GeneratorType, AsyncGeneratorType, map, filter, zip, enumerate)
+    return is_built_in or kind.__module__ == "itertools" or kind.__name__ == "callable_iterator"
 
 
-def is_running(value: Any) -> bool:
-    """Whether this thread is in a generator or a function from which this iterator gets its items."""
-    parts = [value] if is_lazy(value) else []
+def given(args: tuple[Any, ...], kwargs: dict[str, Any]) -> list[Any]:
+    """Return the arguments, and the first items of those that are containers, without the plain data."""
+    values = [*args, *kwargs.values()]
+    for holder in [value for value in values if type(value) in (list, tuple, dict)]:
+        values += islice(holder.values() if type(holder) is dict else holder, _WIDEST)
+    return [value for value in values if type(type(value)) is not type or type(value) not in _DATA]
+
+
+def frames_in_tool() -> Iterator[FrameType]:
+    """Yield this thread's frames, up to the innermost tool call."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") != _CALLS_TOOLS:
+        yield frame
+        frame = frame.f_back
+
+
+def is_running(values: Sequence[Any], frames: Iterable[FrameType]) -> bool:
+    """Whether one of these frames is of a generator or a function from which one of the values gets its items."""
+    sources = [vars(kind).get(name) for value in values for kind in type(value).__mro__[:-1] for name in METHODS]
+    parts = list(filter(is_lazy, values))
     for _ in range(_DEEPEST if parts else 0):
-        if any(map(_is_in_progress, parts)):
-            return True
+        sources += parts
         parts = gc.get_referents(*filter(_holds_sources, parts))[:_WIDEST]
-    return False
+    codes = [source.__code__ for source in sources if type(source) is FunctionType]
+    return any(map(_is_making_item, sources)) or (bool(codes) and any(frame.f_code in codes for frame in frames))
+
+
+def _is_making_item(part: Any) -> bool:
+    kind = type(part)
+    return bool(part.gi_running if kind is GeneratorType else kind is AsyncGeneratorType and part.ag_running)
 
 
 def _holds_sources(part: Any) -> bool:
     kind = type(part)
     is_holder = kind in (tuple, MethodType) or kind.__name__ in ("tuple_iterator", "partial")
     return is_holder or (is_lazy(part) and kind not in (GeneratorType, AsyncGeneratorType))
-
-
-def _is_in_progress(part: Any) -> bool:
-    kind = type(part)
-    if kind is not FunctionType:
-        return bool(part.gi_running if kind is GeneratorType else kind is AsyncGeneratorType and part.ag_running)
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__name__") != _CALLS_TOOLS:
-        if frame.f_code is part.__code__:
-            return True
-        frame = frame.f_back
-    return False

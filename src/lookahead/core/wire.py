@@ -13,7 +13,7 @@ is that high. Raise `OLDEST_PROTOCOL` to shut older nodes and clients out.
 
 from __future__ import annotations
 
-import msgpack
+from lookahead.process.own_libraries import msgpack
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from functools import cache, lru_cache
 from types import CodeType, FrameType
 
+from lookahead.process import late_threads
 from lookahead.process.threads import RLock, get_ident, start_new_thread
 
 relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
@@ -57,7 +58,8 @@ def start_relay(work: Callable[..., object], *args: object) -> None:
         finally:
             relays.discard(get_ident())
 
-    start_new_thread(serve, ())
+    with late_threads.allowed():
+        start_new_thread(serve, ())
 
 
 @contextmanager

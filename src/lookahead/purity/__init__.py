@@ -11,7 +11,7 @@ two are equal. That is as good as the call if:
 3. the key is the same afterwards, so that it changed nothing which the script can see;
 4. a copy of the value is as good as the value (`values`).
 
-A function with no mark also has to survive its worker's seal: see `shadow/processes/seal.py`. Its value is saved
+Marked or not, it has to survive its worker's seal: see `shadow/processes/seal.py`. With no mark, its value is saved
 for a resume only if it used no address: see `shadow/processes/addresses.py`.
 """
 

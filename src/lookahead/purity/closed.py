@@ -374,4 +374,4 @@ def _is_own(value: Any, shared: dict[int, Any]) -> bool:
     if kind in (list, tuple, dict):
         items = [*value, *value.values()] if kind is dict else value
         return id(value) not in shared and all(_is_own(item, shared) for item in items)
-    return kind in _ATOMS
+    return kind in _ATOMS and value == value  # Only its identity makes a NaN equal to itself.

@@ -8,12 +8,11 @@ from collections import OrderedDict, deque
 from functools import cache
 from types import CodeType, SimpleNamespace
 
-import msgpack
-
 from lookahead.core.identity import digest
 from lookahead.core.marks import Tool
 from lookahead.core.messages import Request
 from lookahead.process.origin import is_users
+from lookahead.process.own_libraries import msgpack
 from lookahead.record import private
 
 TYPE_CHECKING = False

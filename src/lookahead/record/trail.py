@@ -9,10 +9,9 @@ An entry is stored as its tag and its fields. A tag is never used again, and a n
 
 from __future__ import annotations
 
-import msgpack
-
 from lookahead.core.messages import Failure, Head, Part
 from lookahead.core.tuples import NamedTuple
+from lookahead.process.own_libraries import msgpack
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:

@@ -11,13 +11,11 @@ import io
 from functools import partial
 from types import FunctionType, TracebackType
 
-import msgpack
-from msgpack import ExtType
-
 from lookahead.core.errors import Unsaveable
 from lookahead.core.marks import set_fields, without_runtime_frames
 from lookahead.core.messages import MAX_RESULT
 from lookahead.process.origin import is_users
+from lookahead.process.own_libraries import msgpack
 from lookahead.record import private
 
 TYPE_CHECKING = False
@@ -49,7 +47,7 @@ def encode(value: Any, shared: Mapping[int, int] | None = None) -> bytes:
     """
     try:
         if shared is not None and type(value) not in ATOMS and not issubclass(type(value), BaseException):
-            data = _pack(ExtType(_PICKLE, _pickled(value, shared)))
+            data = _pack(msgpack.ExtType(_PICKLE, _pickled(value, shared)))
         elif private.is_in(data := _pack(value)):
             data = _pack(_without_secrets(value))
     except Unsaveable:
@@ -86,12 +84,12 @@ def _pack(value: Any) -> bytes:
     return data
 
 
-def _to_tag(value: Any) -> ExtType:
+def _to_tag(value: Any) -> msgpack.ExtType:
     if type(value) is tuple:
-        return ExtType(_TUPLE, _pack(list(value)))
+        return msgpack.ExtType(_TUPLE, _pack(list(value)))
     if issubclass(type(value), BaseException):
-        return ExtType(_EXCEPTION, _pack(_exception_fields(value, _MOST_CAUSES)))
-    return ExtType(_PICKLE, _pickled(value, {}))
+        return msgpack.ExtType(_EXCEPTION, _pack(_exception_fields(value, _MOST_CAUSES)))
+    return msgpack.ExtType(_PICKLE, _pickled(value, {}))
 
 
 def _from_tag(shared: Sequence[Any], tag: int, data: bytes) -> Any:
@@ -130,9 +128,9 @@ def _without_secrets(value: Any) -> Any:
     if kind is dict:
         return {_without_secrets(key): _without_secrets(item) for key, item in value.items()}
     if issubclass(kind, BaseException):
-        return ExtType(_EXCEPTION, _pack(_without_secrets(_exception_fields(value, _MOST_CAUSES))))
+        return msgpack.ExtType(_EXCEPTION, _pack(_without_secrets(_exception_fields(value, _MOST_CAUSES))))
     if parts := _secret_parts(value):
-        return ExtType(parts[0], _pack(list(parts[1])))
+        return msgpack.ExtType(parts[0], _pack(list(parts[1])))
     return value
 
 

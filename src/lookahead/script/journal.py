@@ -37,6 +37,7 @@ class Journal:
         self, link: Link, spool: Spool | None, length: int, ledger: Ledger, fail: Callable[[str], NoReturn]
     ) -> None:
         self.ledger = ledger
+        self.may_lack_writes = False  # Those that no read had come to were known only to the last attempt's process.
         self.lock = RLock()
         self._link, self._spool, self._length, self._fail = link, spool, length, fail
         self._pending: list[bytes] = []
@@ -93,11 +94,9 @@ class Journal:
         if not self.ledger.is_paused:
             self._tally("pause")
 
-    def leave_call(self) -> None:
-        self._tally("leave_call")
-
-    def resume(self, has_threads: bool) -> None:
-        self._tally("resume", has_threads)
+    def resume(self, *_: object) -> None:
+        self.may_lack_writes = True
+        self._tally("resume", True)
 
     def news(self) -> None:
         self._tally("news")

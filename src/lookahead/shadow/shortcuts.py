@@ -58,7 +58,7 @@ def note_run(routine: str, is_simple: bool) -> None:
 def through(routine: str, function: Any, invoke: Invoke, args: Args, kwargs: Kwargs) -> Any:
     """`invoke(args, kwargs)`, or what it gave the last time."""
     run = functools.partial(invoke, args, kwargs)
-    if S.replaying or S.body:
+    if S.replaying or S.body or S.inherited_reads() != ():
         return run()
     if S.odds() < WORTH_CALLING:
         return unlikely_call() if (routine, S.stack[-1].id) in _storeless else run()

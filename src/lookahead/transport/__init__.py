@@ -71,6 +71,8 @@ _HOOKS = {
     "urllib.request": "on_urllib",
     "aiohttp": "on_aiohttp",
 }
+_VERSIONS = {"aiohttp": ((3, 12), (4,)), "httpcore": ((0, 17, 3), (2,)), "urllib3": ((1, 26), (3,))}
+"""The hooks use these libraries' private parts, as they are from the first version on, and below the second."""
 _hooked: set[str] = set()
 
 
@@ -88,7 +90,7 @@ def install(volatile_headers: Iterable[str] = (), routes: Routes | None = None) 
 
 def _hook(library: ModuleType) -> None:
     name = library.__name__  # Not always the name imported: httpcore2 can stand in for httpcore.
-    if name in _HOOKS and name not in _hooked:
+    if name in _HOOKS and name not in _hooked and _fits(library):
         _hooked.add(name)
         try:
             __import__(f"{__name__}.{_HOOKS[name]}", fromlist=["hook"]).hook(library)
@@ -96,3 +98,11 @@ def _hook(library: ModuleType) -> None:
             from lookahead.transport import stack
 
             stack.is_unknown = True
+
+
+def _fits(library: ModuleType) -> bool:
+    """Any other version sends by itself, as a client on raw sockets does."""
+    if not (bounds := _VERSIONS.get(library.__name__)):
+        return True
+    parts = str(getattr(library, "__version__", "")).split(".")
+    return bounds[0] <= tuple(int(part) for part in parts if part.isdecimal()) < bounds[1]

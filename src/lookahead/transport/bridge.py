@@ -20,7 +20,7 @@ from typing import Any
 from lookahead import transport
 from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
-from lookahead.process import origin
+from lookahead.process import late_threads, origin
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
@@ -106,7 +106,8 @@ class AsyncAnswer:
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
         (context := contextvars.copy_context()).run(transport.line.set, self.line)
-        _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
+        with late_threads.allowed():
+            _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
 
     async def is_direct(self) -> bool:
         """Whether the script's own transport is to send the request. It does so once `head` is awaited."""

@@ -31,7 +31,8 @@ class Client:
 
     def __init__(self) -> None:
         self.name = str(next(_numbers))
-        self.turns: Any = None  # A semaphore for the pool's limit on connections.
+        self.turns: Any = None  # At the pool's limited connections.
+        self.extra: list[None] = []  # One for each connection that a replayed request has got besides those.
         self.idle: dict[Any, Any] = {}  # For a library whose own pool cannot hold the connections that it opened.
         self.calls: WeakSet[Any] = WeakSet()  # Closing the pool closes their responses.
         self._sent_itself = False

@@ -10,13 +10,12 @@ from __future__ import annotations
 import copy
 import functools
 import itertools
-import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Head, Request
-from lookahead.transport import clients, failures, framing, stack
+from lookahead.transport import clients, failures, framing, stack, turns
 from lookahead.transport.answer import Answer, Failed, Pieces, Upload, own_transport
 from lookahead.transport.reader import Reader, failing, on_the_wire
 
@@ -221,20 +220,22 @@ class _Call:
             raise
 
     def close(self) -> None:
-        turns, self._turns = self._turns, None
+        held, self._turns = self._turns, None
         if self._answer:
             self._answer.close()
-        if turns:
-            turns.release()
+        if held:
+            held.release()
 
     def _take_turn(self, client: clients.Client) -> None:
         """Keep to the pool's `max_connections`, which scripts use as a throttle."""
         if stack.in_shadow():  # It would wait for threads that it lacks.
             return
-        client.turns = client.turns or threading.Semaphore(self._pool._max_connections)
-        if not client.turns.acquire(timeout=self._request.extensions.get("timeout", {}).get("pool")):
+        made = client.turns or turns.Turns(self._pool._max_connections)
+        client.turns = client.turns or made  # Another thread may have been quicker.
+        timeout = self._request.extensions.get("timeout", {}).get("pool")
+        if (is_taken := turns.on_record(functools.partial(client.turns.take, timeout))) is False:
             raise self._core.PoolTimeout()
-        self._turns = client.turns
+        self._turns = is_taken and client.turns
 
     def _respond(self, described: Request) -> Any:
         for attempt in attempts(self._pool, described):

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
+import copy
 import functools
 from typing import Any
 
 from lookahead.core import marks
 from lookahead.core.messages import Request, Trust
-from lookahead.transport import clients, failures, stack
+from lookahead.transport import clients, failures, stack, turns
 from lookahead.transport.fake_socket import FakeSocket, Unsent, connects_as_usual, speaks_http1
 
 _OPENED = "_lookahead_socket"  # On a connection: the socket that it last opened to send a request for us.
@@ -17,6 +19,7 @@ _PINS = ("cert_file", "assert_fingerprint", "server_hostname", "ssl_version")
 def hook(urllib3: Any) -> None:
     make_request, prepare_proxy = urllib3.HTTPConnectionPool._make_request, urllib3.HTTPSConnectionPool._prepare_proxy
     stack.watch("urllib3", urllib3.connection, urllib3.util.connection, urllib3.util.ssl_)
+    _hook_turns(urllib3)
 
     @functools.wraps(make_request)
     def _make_request(self: Any, conn: Any, *args: Any, **options: Any) -> Any:
@@ -44,6 +47,45 @@ def hook(urllib3: Any) -> None:
 
     urllib3.HTTPConnectionPool._make_request = _make_request
     urllib3.HTTPSConnectionPool._prepare_proxy = _prepare_proxy
+
+
+def _hook_turns(urllib3: Any) -> None:
+    """A replayed request gets a connection besides those of a pool that blocks, and one is dropped in return."""
+    get, put = urllib3.HTTPConnectionPool._get_conn, urllib3.HTTPConnectionPool._put_conn
+
+    @functools.wraps(get)
+    def _get_conn(self: Any, timeout: float | None = None) -> Any:
+        taken = []
+
+        def take() -> bool:
+            with contextlib.suppress(urllib3.exceptions.EmptyPoolError):
+                taken.append(get(self, timeout))
+            return bool(taken)
+
+        try:
+            if not (self.block and self.pool):
+                return get(self, timeout)
+            if turns.on_record(take) is False:  # An empty pool raises the library's own error.
+                (empty := copy.copy(self)).pool = self.QueueCls()
+                return get(empty, 0)
+        except BaseException as error:
+            failures.hide_our_frames(error)
+            raise
+        if not taken:
+            clients.client_of(self).extra.append(None)
+        return taken[0] if taken else self._new_conn()
+
+    @functools.wraps(put)
+    def _put_conn(self: Any, conn: Any) -> None:
+        try:
+            clients.client_of(self).extra.pop()
+        except IndexError:
+            put(self, conn)
+        else:
+            if conn:
+                conn.close()
+
+    urllib3.HTTPConnectionPool._get_conn, urllib3.HTTPConnectionPool._put_conn = _get_conn, _put_conn
 
 
 def _is_caught(conn: Any) -> bool:

@@ -11,6 +11,7 @@ import contextlib
 import functools
 import os
 import posix
+import re
 import ssl
 import sys
 import weakref
@@ -154,9 +155,9 @@ def _source_at(path: str) -> Source:
     except OSError:  # A folder, most likely.
         return None
     # Certificates alone: the file may hold a private key too.
-    begin, end = "-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"
-    roots = "".join(f"{begin}{block.partition(end)[0]}{end}\n" for block in text.split(begin)[1:])
-    return Trust((), roots) if roots and len(text) < _LARGEST_FILE else None
+    roots = re.findall(r"(?m)^-----BEGIN CERTIFICATE-----\n[^-]*^-----END CERTIFICATE-----$", text)
+    is_plain = 2 * len(roots) == text.count("CERTIFICATE-----")  # Only OpenSSL knows what it makes of any other.
+    return Trust((), "\n".join(roots) + "\n") if roots and is_plain and len(text) < _LARGEST_FILE else None
 
 
 class _Loads(list[Source]):

@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import msgpack
-
+from lookahead.process.own_libraries import msgpack
 from lookahead.record import spool
 
 TYPE_CHECKING = False

@@ -37,8 +37,8 @@ class Actions:
         scope = steps.scope.get()
         for path in paths:
             self._writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
-        if kind == audit.DATABASE and not scope.body and isinstance(subject, (str, bytes, os.PathLike)):
-            self._writes.connecting(absolute(os.fsdecode(subject).removeprefix("file:").partition("?")[0]))
+        if kind == audit.DATABASE and isinstance(subject, (str, bytes, os.PathLike)):
+            self._writes.connecting(absolute(_file_of(os.fsdecode(subject))), scope.body)
         if kind == audit.PROCESS and self._tools.limited:
             programs.expect(self._link)
         if kind == audit.SOCKET:
@@ -52,3 +52,11 @@ class Actions:
                 self._writes.opening(path)
             if not (scope.body or scope.replaying):
                 self._writes.outside()
+
+
+def _file_of(database: str) -> str:
+    if not database.startswith("file:"):
+        return database
+    from urllib.parse import unquote, urlsplit
+
+    return unquote(urlsplit(database).path)

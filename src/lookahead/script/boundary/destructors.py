@@ -16,6 +16,7 @@ from lookahead.process.origin import is_users
 from lookahead.record import facts
 from lookahead.script.boundary.fence.fence import EVENTS
 from lookahead.script.boundary.fence.verbs import PROCESS, SOCKET
+from lookahead.script.boundary.survivors import Survivors, users_modules
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -105,6 +106,7 @@ def empty_caches() -> None:
     """Python collects the script's globals only if nothing holds its classes, and the runtime keeps `typing` alive."""
     for empty in getattr(sys.modules.get("typing"), "_cleanups", ()):
         empty()
+    Survivors().await_exit()
 
 
 def run(files: Files, let_go: Callable[[], None]) -> None:
@@ -115,10 +117,10 @@ def run(files: Files, let_go: Callable[[], None]) -> None:
     for name in "last_exc", "last_traceback", "last_type", "last_value":  # The error may hold the script's globals.
         setattr(sys, name, None)
     gc.collect()  # As Python does. It puts each wrapper, such as gzip's, before what it wraps.
-    names = [name for name in ("__main__", "__mp_main__") if name in sys.modules]  # The second is multiprocessing's.
-    sys.modules.update(dict.fromkeys(names, ModuleType("__main__")))
+    survivors = Survivors()
+    sys.modules.update({name: ModuleType(name) for name in users_modules()})
     gc.collect()
-    del kept
+    del survivors, kept
 
 
 def guard(steps: Steps, home: Home, code: int) -> None:

@@ -5,7 +5,9 @@ from __future__ import annotations
 from time import monotonic
 from types import CoroutineType, GeneratorType
 
+from lookahead.core.errors import Blocked
 from lookahead.core.marks import hide_runtime_frames, set_fields
+from lookahead.process import forks
 from lookahead.record.values import RAISED, RETURNED, YIELDED
 from lookahead.script.calls.body import Body
 from lookahead.script.calls.states import NEW, RESUMING, SKIPPING
@@ -28,7 +30,15 @@ class _Guard:
             hide_runtime_frames(error)
 
 
+def _keep_shadows_out(body: Body, work: object) -> None:
+    """A shadow inherits the script's generators and coroutines, with their drivers."""
+    if forks.is_shadow and not body.may_go_on_early:
+        forks.kept.append(work)  # To free a generator is to run its `finally`.
+        raise Blocked
+
+
 def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
+    _keep_shadows_out(body, function)
     if body.state == SKIPPING:
         if len(body.to_restore) < 2:
             sit_out(body.await_turn())
@@ -49,6 +59,7 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
 
 
 async def _run_async(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
+    _keep_shadows_out(body, function)
     if body.state == SKIPPING:
         if len(body.to_restore) < 2:
             await await_out(body.await_turn())
@@ -96,6 +107,7 @@ def wrap(body: Body, made: Any) -> Any:
 
 def _generate(body: Body, made: Any, guard: _Guard) -> Any:
     with guard:
+        _keep_shadows_out(body, made)
         sit_out(body.begin(made))
         advance, sent = made.send, None
         while True:
@@ -114,6 +126,7 @@ def _generate(body: Body, made: Any, guard: _Guard) -> Any:
 
 async def _begin_async(body: Body, made: Any) -> None:
     """A call that was cancelled as it waited for its slot never ran, so replay must not run it either."""
+    _keep_shadows_out(body, made)
     began = monotonic()
     try:
         await await_out(body.begin(made))

@@ -125,18 +125,19 @@ class ChildRuntime:
             return self._link
 
     def _note_socket(self, socket: _socket.socket) -> None:
-        self._fd, self._inode = socket.fileno(), os.fstat(socket.fileno()).st_ino
+        self._socket = socket.fileno(), os.fstat(socket.fileno()).st_ino  # In one piece, for other threads.
 
     def _is_cut_off(self) -> bool:
         """A daemon closes all its descriptors. It then looks for the run as any other program would."""
+        fd, inode = self._socket
         with suppress(OSError):
-            if os.fstat(self._fd).st_ino == self._inode:
+            if os.fstat(fd).st_ino == inode:
                 return False
         if marks.runtime is self:
             self._listener.detach()
             if self._link:
                 self._link.detach()
-            marks.runtime, self._fd = None, -1
+            marks.runtime, self._socket = None, (-1, 0)
             join()
         return True
 

@@ -17,6 +17,7 @@ from contextlib import suppress
 
 from lookahead.core.errors import Blocked
 from lookahead.process import origin
+from lookahead.script.ordering import receiving
 from lookahead.script.ordering.brief_waits import note_means_to_wait
 from lookahead.script.patches import replace, wrap
 
@@ -99,7 +100,9 @@ class Stdin:
         saved = self._through_record("stdin", produce)
         if type(saved) is bytes:  # From a terminal, or from an earlier release.
             saved = saved, UNKNOWN if saved and size >= 0 else 0, 0, False
-        if not live:
+        if live:
+            receiving.note(0)
+        else:
             _, self._left, self._inode, follows_on = saved
             self._passed += [[]] if follows_on else []
             self._pass(saved[0])
@@ -109,7 +112,9 @@ class Stdin:
     def _read_descriptor(self, plain: Callable[[int, int], bytes], fd: int, size: int, /) -> bytes:
         if type(fd) is int and fd == 0 and size > 0 and self._is_input(0):
             return self.read(size)
-        return plain(fd, size)
+        data = plain(fd, size)
+        receiving.note(fd)
+        return data
 
     def routed(self, file: Any) -> Any:
         """Return a new file. If it is the input again, as 0 or as `/dev/stdin`, it now reads through the record."""
@@ -120,7 +125,8 @@ class Stdin:
             recorded.move = self._seek
             for name in "read", "readall", "readinto", "seek", "tell":
                 setattr(raw, name, getattr(recorded, name))
-        return file
+            return file
+        return receiving.watch(file)
 
     def _is_input(self, fd: int) -> bool:
         return self._identity is not None and _identity(fd) == self._identity

@@ -10,6 +10,8 @@ from lookahead.core.copies import identity
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
+from lookahead.script.boundary.strays import note_poll
+from lookahead.script.ordering import receiving
 from lookahead.script.ordering.native_clients import SENDING
 from lookahead.script.patches import replace, wrap
 from lookahead.transport.imports import when_imported
@@ -26,7 +28,8 @@ if TYPE_CHECKING:
 
 _STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
-    for name in "inputs.readiness ordering.blocking patches replay.readings runtime threads.locks threads.races".split()
+    for name in """inputs.readiness inputs.stdin ordering.blocking ordering.receiving patches replay.readings runtime
+    threads.locks threads.races""".split()
 }
 """The modules whose frames may lie between the script's call and the function that waits."""
 _WAIT_FOR_CALLS = frozenset(
@@ -40,16 +43,25 @@ def install(waits: Waits, writes: Writes) -> None:
     when_imported("cffi.api", partial(_cffi, waits.steps, writes))
     for name, hook in _HOOKS.items():
         when_imported(name, partial(hook, waits))
+    receiving.install(partial(_has_read, waits))
 
 
-def _is_scripts(may_be_task: bool = False) -> bool:
-    """Whether the script made this call, by itself or through a package, or it `may_be_task` and is, as in `gather`."""
+def _has_read(waits: Waits) -> None:
+    if _is_scripts(by_any_module=True):
+        note_poll(waits, waits.steps.scope.get().body)
+
+
+def _is_scripts(may_be_task: bool = False, by_any_module: bool = False) -> bool:
+    """Whether the script made this call, by itself or through a package, or it `may_be_task` and is, as in `gather`.
+
+    A standard module's call counts only with `by_any_module`.
+    """
     frame: FrameType | None = sys._getframe()
     while frame and frame.f_globals.get("__name__") in _STAND_INS:
         frame = frame.f_back
     if may_be_task and frame and frame.f_globals.get("__name__") == "asyncio.events":
         return True
-    caller = frame
+    caller = None if by_any_module else frame
     while frame and not origin.is_users(frame.f_code.co_filename):
         module = str(frame.f_globals.get("__name__"))
         package = module.partition(".")[0]
@@ -285,6 +297,8 @@ def _asyncio(waits: Waits, asyncio: Any) -> None:
 
     asyncio.sleep, asyncio.Event.wait = counted(asyncio.sleep), counted(asyncio.Event.wait)
     asyncio.Queue.get, asyncio.Condition.wait = counted(asyncio.Queue.get), counted(asyncio.Condition.wait)
+    for name in "read", "readexactly", "readline", "readuntil":
+        setattr(asyncio.StreamReader, name, counted(getattr(asyncio.StreamReader, name)))
 
 
 _HOOKS = {

@@ -17,6 +17,7 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
+from lookahead.script.ordering import native_clients
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -28,7 +29,7 @@ _THIS_THREAD = getattr(resource, "RUSAGE_THREAD", resource.RUSAGE_SELF)  # Only 
 _RUNTIMES_OWN = "_cffi_backend", "cryptography", "msgpack"  # Every run has these, whatever its script imports.
 _names_in = vars(ModuleType)["__dict__"].__get__  # Unlike `vars`, this does not make a lazy module load.
 _DEFINED = type, FunctionType, BuiltinFunctionType
-_has_means = False
+_has_means = _has_looked_up_wait = False
 Reading = tuple[int, int, tuple[int, ...]]
 """A thread, how often it has given up its core, and the counts of the harmless things that also make it do so."""
 
@@ -40,11 +41,22 @@ def read(link: Link) -> Reading:
 
 
 def has_waited_since(before: Reading, link: Link) -> bool:
-    """The disk, imports, the saving of the trail and the GIL also take a thread's core, so then it cannot be told."""
+    """The disk, imports, the saving of the trail and the GIL also take a thread's core.
+
+    Then it cannot be told, and counts as a wait if the script has C code that names a way to wait.
+    """
     thread, switches, harmless = read(link)
-    if thread != before[0] or switches == before[1] or harmless != before[2] or origin.other_threads():
+    if thread == before[0] and switches == before[1]:
         return False
-    return _names_native_package() or _has_means
+    if _has_looked_up_wait or _can_wait(len(sys.modules)):
+        return True
+    is_clear = thread == before[0] and harmless == before[2] and not origin.other_threads()
+    return is_clear and (_names_native_package() or _has_means)
+
+
+@lru_cache(1)
+def _can_wait(_module_count: int) -> bool:
+    return native_clients.can_wait()
 
 
 def note_means_to_wait() -> None:
@@ -53,12 +65,14 @@ def note_means_to_wait() -> None:
     _has_means = True
 
 
-def note_ctypes_lookup(frame: FrameType) -> None:
+def note_ctypes_lookup(frame: FrameType, name: object) -> None:
     """Note that the code in this frame, or whatever has called `ctypes` there, is getting a C function."""
+    global _has_looked_up_wait
     while frame.f_back and str(frame.f_globals.get("__name__")).startswith("ctypes"):
         frame = frame.f_back
     if not str(frame.f_globals.get("__name__")).startswith("lookahead."):
         note_means_to_wait()
+        _has_looked_up_wait |= str(name).endswith((*native_clients.WAITING, "poll", "read"))
 
 
 def _names_native_package() -> bool:

@@ -16,6 +16,7 @@ from functools import cache
 from lookahead.script.boundary.fence.untraced import ACCOUNTED_FOR
 
 SENDING = "connect", "sendto"
+WAITING = "sleep", "select", "recv", "recvfrom", "recvmsg", "epoll_wait", "flock"  # Or a name that ends so.
 # The connections of these are Python's own sockets, or stay open, where `fence/sockets.py` finds them.
 _IN_SIGHT = ACCOUNTED_FOR | set("cv2 ddtrace duckdb gevent lxml onnxruntime polars pyarrow torch".split())
 _PLUG_INS = "libnss_", "libpython"  # Loaded by the C library, or by a program that embeds Python.
@@ -26,17 +27,26 @@ _DYNAMIC, _NEEDED, _OWN_NAME = 6, 1, 14
 def unwatched() -> str | None:
     """The path of a library of that kind, if one is loaded."""
     libraries = {path: _read(path) for path in _loaded()}
-    by_name = {own_name or path: path for path, (own_name, _, _) in libraries.items()}
-    needed = {by_name.get(name) for _, needs, _ in libraries.values() for name in needs}
+    by_name = {own_name or path: path for path, (own_name, *_) in libraries.items()}
+    needed = {by_name.get(name) for _, needs, *_ in libraries.values() for name in needs}
     for root in libraries.keys() - needed:
         pending, seen = [] if _is_in_sight(root) else [root], {root}
         while pending:
-            _, needs, connects = libraries[pending.pop()]
+            _, needs, connects, _ = libraries[pending.pop()]
             if connects:
                 return root
             pending += (new := {by_name[name] for name in needs if name in by_name} - seen)
             seen |= new
     return None
+
+
+def can_wait() -> bool:
+    """Whether a package has loaded native code that names a way to wait."""
+    return any(_read(path)[3] for path in _loaded() if _is_extension(path) and not _is_in_sight(path))
+
+
+def _is_extension(path: str) -> bool:
+    return path.endswith(".abi3.so") or ".cpython-" in path
 
 
 def _loaded() -> set[str]:
@@ -58,8 +68,8 @@ def _is_in_sight(path: str) -> bool:
 
 
 @cache
-def _read(path: str) -> tuple[str, list[str], bool]:
-    """From a 64-bit ELF file: its own name, the libraries that it needs, and whether it names a way to send."""
+def _read(path: str) -> tuple[str, list[str], bool, bool]:
+    """From a 64-bit ELF file: its name, the libraries that it needs, and whether it names ways to send and wait."""
     with suppress(Exception), FileIO(path) as file:  # It may be gone, or be no library.
         start, count = unpack_from("40xQ12xH", file.read(64))
         sections = list(iter_unpack("4xI16xQQI20x", posix.pread(file.fileno(), 64 * count, start)))
@@ -72,5 +82,6 @@ def _read(path: str) -> tuple[str, list[str], bool]:
         own_name = "".join(names[_OWN_NAME])
         # A linker may store a name as the end of a longer one. ODBC's manager loads its drivers only as it connects.
         is_named = any(f"{name}\0".encode() in text for name in (*SENDING, "SQLDriverConnect"))
-        return own_name, names[_NEEDED], is_named and not own_name.startswith(_NOT_CLIENTS)
-    return "", [], False
+        waits = any(f"{name}\0".encode() in text for name in WAITING)
+        return own_name, names[_NEEDED], is_named and not own_name.startswith(_NOT_CLIENTS), waits
+    return "", [], False, False

@@ -144,6 +144,11 @@ class Position:
         scope = self.scope.get()
         return [*scope.bodies(), *self.employers(scope)]
 
+    def inherited_reads(self, scope: Scope) -> tuple[str, ...]:
+        """Return what the tools for which this thread is working read. So does any call that it makes."""
+        bodies = (body for body in (scope.body, *self.employers(scope)) if body and body.tool.prefetch)
+        return tuple(dict.fromkeys(name for body in bodies for name in body.resources))
+
     def employers(self, scope: Scope) -> list[ToolCall]:
         """Return the tool calls in progress that started this thread, or that may have if its lineage is unknown."""
         if get_ident() == self.main_thread:

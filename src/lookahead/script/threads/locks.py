@@ -12,6 +12,7 @@ from lookahead.process.threads import are_green
 from lookahead.script.boundary import stalls
 from lookahead.script.patches import wrap
 from lookahead.script.threads.waiting import sit_out, woke
+from lookahead.transport import turns
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -57,6 +58,20 @@ def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, 
     return is_taken
 
 
+def _take_turn_at_pool(acquire: Callable[[], bool]) -> bool | None:
+    """A replayed request takes none. It would hold it while it waits for its place, behind threads that want one."""
+    if not (gateway := _gateway()) or (scope := gateway.steps.scope.get()).is_unrecorded:
+        return acquire()
+    readings, strand = gateway.steps.readings, gateway.steps.strands.current()
+    if readings.recall(kind := f"no turn {strand.steps} {strand.next('turn', scope.number)}") is True:
+        return False
+    if scope.earlier and any(one.step.strand == strand.name for one in scope.earlier.left()):
+        return None
+    if not (is_taken := acquire()):
+        readings.note(kind, True)
+    return is_taken
+
+
 class _Maker(type):
     """`threading.Lock` is a class from Python 3.13 on, so what takes its place is one too."""
 
@@ -94,7 +109,7 @@ def _is_wanted() -> bool:
 
 
 def install(threading: Any) -> None:
-    plain, locks.take = threading.RLock, _take
+    plain, locks.take, turns.on_record = threading.RLock, _take, _take_turn_at_pool
 
     def make_rlock(*args: Any, **kwargs: Any) -> Any:
         made = plain(*args, **kwargs)  # Python ignores arguments, warns of them or refuses them, by its version.

@@ -58,8 +58,8 @@ def frames() -> Iterator[FrameType]:
 
 
 class _Call(Body):
-    def __init__(self, tool: Tool, reads: tuple[str, ...] | None, line: str) -> None:
-        super().__init__(tool, reads)
+    def __init__(self, tool: Tool, reads: tuple[str, ...] | None, given: list[Any], line: str) -> None:
+        super().__init__(tool, reads, given)
         self.line = line  # From which the script has called it.
 
 
@@ -69,14 +69,15 @@ class _Inherited(_Call):
     def __init__(self, tool: Tool, reads: tuple[str, ...]) -> None:
         runners = (one for one in frames() if one.f_globals.get("__name__") == "lookahead.script.calls.wrappers")
         self._frame = next(runners)
-        super().__init__(tool, reads, self._frame.f_locals["body"].call.line)
+        body = self._frame.f_locals["body"]
+        super().__init__(tool, reads, body.given, body.call.line)
 
     is_over = property(lambda self: self._frame not in frames(), lambda *_: None)
 
 
 @contextlib.contextmanager
-def _inside(tool: Tool, reads: tuple[str, ...] | None, line: str) -> Iterator[None]:
-    outer, S.body = S.body, (body := _Call(tool, reads, line))
+def _inside(tool: Tool, reads: tuple[str, ...] | None, given: list[Any], line: str) -> Iterator[None]:
+    outer, S.body = S.body, (body := _Call(tool, reads, given, line))
     try:
         yield
     finally:
@@ -116,6 +117,8 @@ _DRIVERS: dict[type, Any] = {GeneratorType: _generate, AsyncGeneratorType: _gene
 class LaneRuntime(ShadowRuntime):
     """Takes the place of the real thread's runtime. It goes by the same marks as a pass does."""
 
+    _is_lane = True
+
     def __init__(self, scene: Scene, ask: Callable[[str, Call, Request], tuple[Part, ...]]) -> None:
         super().__init__(scene.routes, lambda function, args, kwargs: function(*args, **kwargs))
         assert scene.lanes
@@ -130,11 +133,12 @@ class LaneRuntime(ShadowRuntime):
             S.ledger.act(names or ANYTHING)
             S.ledger.touch_again(tool.name)
             return _at_once(_Outcome(MADE_UP)) if inspect.iscoroutinefunction(tool.function) else _Outcome(MADE_UP)
-        if any(map(iterators.is_lazy, (*args, *kwargs.values()))):
+        given = iterators.given(args, kwargs)
+        if any(iterators.is_lazy(value) or type(value) is CoroutineType for value in given):
             S.finish(False)  # The mark does not cover the requests that its argument may make.
 
         def inside() -> contextlib.AbstractContextManager[None]:
-            return _inside(tool, names, self._line())
+            return _inside(tool, names, given, self._line())
 
         with inside():
             made = tool.function(*args, **kwargs)

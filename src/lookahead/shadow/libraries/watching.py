@@ -6,6 +6,7 @@ import errno
 import sys
 import traceback
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from lookahead.shadow import pauses
@@ -14,7 +15,7 @@ from lookahead.shadow.libraries import threads
 from lookahead.shadow.processes.links import describe
 from lookahead.shadow.source import package_of
 from lookahead.shadow.state import MOVE_DATABASES, Heavy, Reached, S, rough_cpu_time
-from lookahead.shadow.values import NEVER, Blocked, Unknown
+from lookahead.shadow.values import NEVER, Args, Blocked, Kwargs, Unknown
 from lookahead.shadow.worlds import is_due_to_holes, leaked
 
 _REFUSALS = (errno.EPERM, errno.EROFS)
@@ -31,7 +32,8 @@ class Outcome(NamedTuple):
     seconds: float  # Of CPU, or 0 if it imported something.
 
 
-def watch(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any], package: str) -> Outcome:
+def watch(function: Callable[..., Any], args: Args, kwargs: Kwargs, package: str, is_due: bool = False) -> Outcome:
+    """If it gives a coroutine, that is run too. With `is_due`, the script is awaiting it."""
     exchanges: list[Reached] = []
     outer = S.exchanges, S.in_coroutine, S.in_client, S.unwinding, S.timers
     S.in_client, calls = package in S.clients, len(S.trace)
@@ -44,7 +46,8 @@ def watch(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str,
     try:
         value = function(*args, **kwargs)
         if finish := finishers.get(type(value)):
-            value = finish(value, is_awaited)
+            run = partial(finish, value, is_awaited)
+            value = run() if is_due else S.ahead_of_await(run, function)
     except (Blocked, Exception) as error:
         failure = error
     except BaseException as error:  # A task group or a cancellation has wrapped the stop.
@@ -85,7 +88,7 @@ def _note_stop(stop: Blocked, package: str) -> None:
 def _step(function: Callable[[], Any], package: str) -> Any:
     if S.stand_ins is not None and package in S.clients and not S.body:
         raise Blocked(NEVER)  # A trial would feed an agent the answers of other conversations.
-    outcome = watch(function, (), {}, package)
+    outcome = watch(function, (), {}, package, is_due=True)
     if outcome.waits:
         S.wakes.add(outcome.waits)
         if S.body:

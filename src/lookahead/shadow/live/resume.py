@@ -7,6 +7,7 @@ import sys
 from types import AsyncGeneratorType, FrameType, GeneratorType
 from typing import Any
 
+from lookahead.core import iterators
 from lookahead.core.marks import Tool
 from lookahead.purity import closed
 from lookahead.shadow import entries, pauses, source
@@ -19,7 +20,9 @@ from lookahead.shadow.live.tasks import stack_from, tokens_of
 from lookahead.shadow.state import Body, S
 from lookahead.shadow.syntax.routines import routine_of
 from lookahead.shadow.tools import closed_value, effect_value, resources, run_body
+from lookahead.shadow.values import NEVER, Args, Kwargs, Unknown
 
+_DRIVERS = "lookahead.script.calls.wrappers"
 _generators: dict[FrameType, Finish] = {}  # What is left of each of the script's generators.
 
 
@@ -34,7 +37,7 @@ def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
     adoption.adopt(frames)
     callee, roots = Callee(), [sys.modules["__main__"]]
     tokens: tuple[Any, ...] = ()
-    for frame in frames:
+    for depth, frame in enumerate(frames):
         code = frame.f_code
         if routine := routine_of(code):
             residual = Residual(routine, frame, callee._replace(tokens=tokens))
@@ -48,7 +51,9 @@ def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
             if code.co_name == "<module>" and frame.f_globals is vars(sys.modules["__main__"]):
                 break
         elif marked := _tool_in(frame):
-            callee = _through_tool(callee, in_flight, frame, *marked)
+            callee = _through_tool(callee, in_flight, frames[: depth + 1], *marked)
+        elif (body := _generator_in(frame)) and not _may_go_on(body.tool, body.given, frames[:depth]):
+            callee = _left_to_script()
         elif not frame.f_globals.get("__name__", "").startswith("lookahead."):
             tokens += tokens_of(frame) if (package := source.package_of(code.co_filename)) else ()
             packaged = callee.packaged or bool(package)
@@ -60,7 +65,7 @@ def remainder(innermost: FrameType, in_flight: str | None) -> Finish:
 
 
 def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] | None:
-    if frame.f_globals.get("__name__") == "lookahead.script.calls.wrappers" and frame.f_code.co_name == "_await":
+    if frame.f_globals.get("__name__") == _DRIVERS and frame.f_code.co_name == "_await":
         body = frame.f_locals["body"]
         return body.tool, body._args, body._kwargs
     if frame.f_globals.get("__name__") != Tool.__module__ or frame.f_code.co_name != "wrapper":
@@ -69,17 +74,37 @@ def _tool_in(frame: FrameType) -> tuple[Tool, tuple[Any, ...], dict[str, Any]] |
     return variables["marked"], variables["args"], variables["kwargs"]
 
 
+def _generator_in(frame: FrameType) -> Any:
+    """The tool call whose generator this frame drives, if it does."""
+    is_driver = frame.f_globals.get("__name__") == _DRIVERS and frame.f_code.co_name.startswith("_generate")
+    return is_driver and frame.f_locals["body"]
+
+
+def _may_go_on(tool: Tool, given: list[Any], inside: list[FrameType]) -> bool:
+    return tool.prefetch and not any(map(iterators.is_lazy, given)) and not iterators.is_running(given, inside)
+
+
+def _left_to_script() -> Callee:
+    return Callee(_arrival(lambda: Unknown(NEVER)))
+
+
 def _through_tool(
-    callee: Callee, in_flight: str | None, wrapper: FrameType, tool: Tool, args: tuple[Any, ...], kwargs: dict[str, Any]
+    callee: Callee, in_flight: str | None, inside: list[FrameType], tool: Tool, args: Args, kwargs: Kwargs
 ) -> Callee:
     codes = (getattr(tool.function, "__code__", None), *callee.codes)
     if not tool.prefetch:
         return Callee(_arrival(functools.partial(_effect_in_flight, tool)), None, codes, arguments=args)
     if in_flight and closed.is_closed(tool):
         return Callee(_arrival(functools.partial(_closed_in_flight, in_flight)), None, codes, arguments=args)
+    if not _may_go_on(tool, given := iterators.given(args, kwargs), inside):
+        return _left_to_script()._replace(codes=codes, arguments=args)
     if finish := callee.finish:
-        return Callee(lambda: run_body(Body(tool, resources(tool, args, kwargs)), finish), None, codes, arguments=args)
-    return Callee(library=wrapper)  # The tool is a library's function: call it again.
+
+        def go_on() -> Any:
+            return run_body(Body(tool, resources(tool, args, kwargs), given), finish)
+
+        return Callee(go_on, None, codes, arguments=args)
+    return Callee(library=inside[-1])  # The tool is a library's function: call it again.
 
 
 def _effect_in_flight(tool: Tool) -> Any:

@@ -182,7 +182,9 @@ def _range(*bounds: Any) -> Any:
 
 def _combine(function: Any, /, *args: Any, **kwargs: Any) -> Any:
     """These take in all their items at once, and do not look at them."""
-    sources = [drain(arg) if type(arg) is not int else arg for arg in args]
+    drained = (drain(arg) if type(arg) is not int else arg for arg in args)
+    is_lazy = function in (itertools.cycle, itertools.tee, itertools.zip_longest)  # For the real thread, it is.
+    sources = S.outside_tool(lambda: list(drained)) if is_lazy else list(drained)
     if any(map(has_gaps, sources)):
         if function in (itertools.combinations, itertools.permutations, itertools.product) and is_known(kwargs):
             within = [item for source in sources if type(source) is list for item in source if type(item) is Rest]

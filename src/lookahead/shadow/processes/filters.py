@@ -27,6 +27,8 @@ _NETWORK = """
     recvfrom recvmsg sendmmsg sendmsg sendto setsockopt shutdown socket socketpair
 """.split()
 _SEALED = "brk exit_group futex madvise mprotect mremap munmap rt_sigaction rt_sigprocmask rt_sigreturn".split()
+_SEALED += "exit mbind rseq sched_getaffinity sched_yield set_robust_list".split()  # For a library's own threads.
+_CLONE_THREAD = 0x10000
 SEALED_LINK = 0
 """The one descriptor that a sealed worker may write to."""
 _CHANGES = """
@@ -63,6 +65,8 @@ def compile_filters() -> Filters:
         rules = seccomp.SyscallFilter(seccomp.KILL_PROCESS)
         for name in _SEALED:
             rules.add_rule(seccomp.ALLOW, name)
+        rules.add_rule(seccomp.ERRNO(errno.ENOSYS), "clone3")
+        rules.add_rule(seccomp.ALLOW, "clone", seccomp.Arg(0, seccomp.MASKED_EQ, _CLONE_THREAD, _CLONE_THREAD))
         rules.add_rule(seccomp.ALLOW, "write", seccomp.Arg(0, seccomp.EQ, SEALED_LINK))
         rules.add_rule(seccomp.ALLOW, "mmap", seccomp.Arg(3, seccomp.MASKED_EQ, mmap.MAP_ANON, mmap.MAP_ANON))
         for clock in time.CLOCK_THREAD_CPUTIME_ID, time.CLOCK_MONOTONIC:

@@ -142,11 +142,11 @@ def _is_from_signal(error: BaseException) -> bool:
     return bool(traceback) or not isinstance(error, Exception)
 
 
-def connect(address: str, first: object) -> int:
+def connect(address: str, *messages: object) -> int:
     link = _socket.socket(_socket.AF_UNIX)
     link.setblocking(True)
     link.connect(address)
-    link.sendall(wire.pack(first))
+    link.sendall(b"".join(map(wire.pack, messages)))
     return link.detach()
 
 

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import os
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from lookahead.core import wire
+from lookahead.shadow.processes.protocol import Failed
 
 
 def send(link: int, message: object) -> None:
@@ -25,6 +27,17 @@ def receive(link: int, before_read: Callable[[int], None] | None = None) -> Iter
             return
         reader.feed(data)
         yield from reader
+
+
+@contextmanager
+def last_words(link: int) -> Iterator[None]:
+    """The block is all that this process does. The agent hears of its failure."""
+    try:
+        yield
+    except BaseException as error:
+        send(link, Failed(f"the shadow failed ({describe(error)})", for_good=False))
+    finally:
+        os._exit(0)
 
 
 def describe(error: BaseException) -> str:

@@ -1,4 +1,4 @@
-"""The seal on a process that does local work with no mark: whatever is more than computing ends the process.
+"""The seal on a process that does local work for the script: whatever is more than computing ends the process.
 
 This does not rest on the walk in `purity.unmarked`. The kernel kills at any system call but those for memory and
 for one descriptor. A clock is read with no system call, from pages that the kernel shares. Those are blanked, which

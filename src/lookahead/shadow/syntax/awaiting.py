@@ -11,26 +11,63 @@ from collections.abc import Iterator
 
 from lookahead.shadow.source import Position, span
 
-_RUNNING = frozenset({"run", "run_until_complete"})
-_PASSING_ON = frozenset({"create_task", "ensure_future", "gather", "shield", "wait_for"})
+_PASSING_ON = frozenset({"create_task", "ensure_future", "gather", "wait_for"})
+_RUNS_LOOP = "run_until_complete"
+_MAYBE = ast.IfExp | ast.BoolOp | ast.Lambda | ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
+_LEAVING = ast.Return | ast.Raise | ast.Break | ast.Continue | ast.Yield
 
 
 def awaited_calls(function: ast.AST) -> set[Position]:
     """Their positions."""
     nodes = list(ast.walk(function))
-    roots = [node.value for node in nodes if isinstance(node, ast.Await)]
-    roots += [node.args[0] for node in nodes if isinstance(node, ast.Call) and _name(node) in _RUNNING and node.args]
-    awaited = {part for root in roots for part in _parts(root)}
-    loaded = [node for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)]
-    names = {node.id for node in loaded} - {node.id for node in loaded if node not in awaited}
-    for node in nodes:
-        if isinstance(node, ast.Assign) and all(getattr(target, "id", None) in names for target in node.targets):
-            awaited.update(_parts(node.value))
+    awaited = {part for node in nodes for part in _awaited_by(node)}
+    blocks = (getattr(node, field, None) for node in nodes for field in ("body", "orelse", "finalbody"))
+    for block in (block for block in blocks if type(block) is list) if awaited else ():
+        for place, node in enumerate(block):
+            if isinstance(node, ast.Assign) and _is_awaited_in(getattr(node.targets[0], "id", ""), block[place + 1 :]):
+                awaited.update(_parts(node.value))
     return {span(node) for node in awaited if isinstance(node, ast.Call)}
 
 
+def returned_calls(function: ast.AST) -> set[Position]:
+    """The positions of the calls whose values a plain function hands straight to its caller."""
+    values: list[ast.expr | None] = [function.body] if isinstance(function, ast.Lambda) else []
+    if isinstance(function, ast.FunctionDef):
+        values = [node.value for node in ast.walk(function) if isinstance(node, ast.Return)]
+    return {span(value) for value in values if isinstance(value, ast.Call)}
+
+
+def _is_awaited_in(name: str, block: list[ast.stmt]) -> bool:
+    """Whether every path through the block awaits this variable, before anything else is done with it."""
+    for node in block:
+        if isinstance(node, ast.Expr | ast.Assign | ast.AnnAssign | ast.AugAssign | ast.Return):
+            if any(getattr(part, "id", None) == name for part in _surely_awaited(node)):
+                return True
+        elif isinstance(node, ast.With | ast.AsyncWith | ast.Try) and _is_awaited_in(name, node.body[:1]):
+            return True
+        if any(isinstance(part, _LEAVING) or getattr(part, "id", None) == name for part in ast.walk(node)):
+            break
+    return False
+
+
+def _surely_awaited(node: ast.AST) -> Iterator[ast.expr]:
+    yield from _awaited_by(node)
+    for child in () if isinstance(node, _MAYBE) else ast.iter_child_nodes(node):
+        yield from _surely_awaited(child)
+
+
+def _awaited_by(node: ast.AST) -> Iterator[ast.expr]:
+    if isinstance(node, ast.Await):
+        yield from _parts(node.value)
+    elif isinstance(node, ast.Call) and (_name(node) == "run" or getattr(node.func, "attr", "") == _RUNS_LOOP):
+        for first in node.args[:1]:
+            yield from _parts(first)
+
+
 def _name(call: ast.Call) -> str:
-    return getattr(call.func, "attr", None) or getattr(call.func, "id", "")
+    """Of a function that is called by its name alone, or as a member of `asyncio`."""
+    is_member = isinstance(call.func, ast.Attribute) and getattr(call.func.value, "id", "") == "asyncio"
+    return getattr(call.func, "attr" if is_member else "id", "")
 
 
 def _parts(node: ast.expr) -> Iterator[ast.expr]:

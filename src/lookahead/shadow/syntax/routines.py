@@ -16,7 +16,7 @@ from lookahead.shadow.heap import fresh
 from lookahead.shadow.shapes import changes_things
 from lookahead.shadow.source import Position, Source, is_interpreted, nested_code, source_of
 from lookahead.shadow.state import Frame
-from lookahead.shadow.syntax.awaiting import awaited_calls
+from lookahead.shadow.syntax.awaiting import awaited_calls, returned_calls
 from lookahead.shadow.values import identity
 
 MOST_FUNCTIONS = 1024
@@ -47,6 +47,10 @@ class Routine:
     @functools.cached_property
     def awaited(self) -> set[Position]:
         return awaited_calls(self.node)
+
+    @functools.cached_property
+    def returned(self) -> set[Position]:
+        return returned_calls(self.node)
 
     @functools.cached_property
     def body(self) -> Callable[[Frame], None]:

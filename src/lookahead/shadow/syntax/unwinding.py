@@ -135,6 +135,7 @@ class Unwinding(Bindings):
         produce, store = self.expression(item.context_expr), item.optional_vars and self.target(item.optional_vars)
         site, is_entered = self.site(item.context_expr), hasattr(item, "is_entered")
         enter, leave = ("__enter__", "__exit__") if type(node) is ast.With else ("__aenter__", "__aexit__")
+        site.is_awaited = type(node) is not ast.With
 
         def run(f: Frame) -> None:
             manager = produce(f)

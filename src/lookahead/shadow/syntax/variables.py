@@ -36,6 +36,7 @@ class Variables:
         name = f"{source.version}:{node.lineno}:{node.col_offset}:{node.end_lineno}:{node.end_col_offset}"
         site = Site(name, f"{source.name}:{node.lineno}", source.is_script, prior)
         site.is_awaited = isinstance(node, ast.Call) and span(node) in self.routine.awaited
+        site.is_returned = isinstance(node, ast.Call) and span(node) in self.routine.returned
         return site
 
     def mangled(self, name: str) -> str:

@@ -7,6 +7,7 @@ import socket
 import struct
 from contextlib import suppress
 
+from lookahead.process import late_threads
 from lookahead.process.threads import start_new_thread
 
 PARAMETERS = "server_version", "server_encoding", "client_encoding", "DateStyle", "IntervalStyle", "TimeZone"
@@ -37,7 +38,8 @@ def start(parameters: dict[str, str | None]) -> int:
     listener = socket.create_server(("127.0.0.1", 0))
     listener.settimeout(_PATIENCE)
     port: int = listener.getsockname()[1]
-    start_new_thread(_serve, (listener, parameters))
+    with late_threads.allowed():
+        start_new_thread(_serve, (listener, parameters))
     return port
 
 

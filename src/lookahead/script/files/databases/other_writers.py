@@ -32,6 +32,7 @@ class OtherWriters:
         self._recorder, self._facts, self._read_state = recorder, recorder.steps.facts, state
         self._state_fact, self._rows_fact = facts.SQL_STATE.of(name), facts.SQL_ROWS.of(name)
         self._time = Allowance(4, 0.02)
+        self._seen: tuple[int, ...] | None = None  # The files as the script last left or found them.
         self._is_followed = False  # The commit that is under way.
         saved = self._facts.all(self._state_fact) or [(0, None)]
         self._last_spoilt: int = saved[-1][0]  # The queries up to this number have been overtaken.
@@ -45,6 +46,13 @@ class OtherWriters:
             has_changed_since = max(state[2::3], default=0) > began
             self._save(number if has_changed_since else number - 1, state)
 
+    def before_statement(self) -> None:
+        """What another process has committed may be the word that the script is waiting for."""
+        seen, self._seen = self._seen, (state := self._state())
+        waits = self._recorder.parts.waits
+        if state != seen and any(state[1::3]) and max(state[2::3]) > waits.began:
+            waits.happens()
+
     def before_commit(self) -> None:
         if self.cursors and (state := self._state()) != self._known and self._known is not None:
             self._save(self._recorder.count, state)
@@ -52,6 +60,7 @@ class OtherWriters:
         self._is_followed = self._recorder.is_cleaning_up and self._known == self._state()
 
     def after_commit(self) -> None:
+        self._seen = self._state()
         if self.cursors or self._is_followed:
             self._save(self._last_spoilt, self._state())
 
@@ -59,7 +68,10 @@ class OtherWriters:
     def closing(self) -> Iterator[None]:
         """Use around the close of a connection, which may fold a write-ahead log into the database."""
         is_known = self._known and self._known == self._state()
+        is_seen = self._seen == self._state()
         yield
+        if is_seen:
+            self._seen = self._state()
         if is_known and (state := self._state()) != self._known:
             self._save(self._last_spoilt, state)
 

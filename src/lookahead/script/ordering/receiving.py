@@ -1,0 +1,72 @@
+"""To read from a pipe, a terminal or a socket is to wait, however soon the read returns."""
+
+from __future__ import annotations
+
+import os
+import posix
+from _io import FileIO
+from _weakref import ref
+from functools import partial
+from stat import S_ISFIFO, S_ISSOCK
+
+from lookahead.core.marks import hide_runtime_frames
+from lookahead.script.patches import wrap
+from lookahead.transport.imports import when_imported
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+_OF_SOCKETS = "accept", "recv", "recv_into", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into"
+_listeners: list[Callable[[], None]] = []
+
+
+def install(on_read: Callable[[], None]) -> None:
+    _listeners.append(on_read)
+    _hook(os, "readv")  # `inputs.stdin` has `os.read`.
+    when_imported("socket", lambda socket: _hook(socket.socket, *_OF_SOCKETS))
+    when_imported("multiprocessing.connection", lambda module: _hook(module.Connection, "_recv"))
+
+
+def note(source: object) -> None:
+    """Call after a read from this descriptor, socket or connection."""
+    for listener in _listeners:
+        if type(source) is not int or _is_channel(source):
+            listener()
+
+
+def watch(file: Any) -> Any:
+    """Return a new file, whose reads are now noted if it is a channel."""
+    raw = getattr(getattr(file, "buffer", file), "raw", file)
+    if _listeners and type(raw) is FileIO and raw.readable() and _is_channel(raw.fileno()):
+        for name in "read", "readall", "readinto":
+            setattr(raw, name, partial(_read_file, getattr(FileIO, name), ref(raw), raw.fileno()))
+    return file
+
+
+def _is_channel(fd: int) -> bool:
+    try:
+        return S_ISFIFO(mode := posix.fstat(fd).st_mode) or S_ISSOCK(mode) or posix.isatty(fd)
+    except OSError:
+        return False
+
+
+def _hook(owner: Any, *names: str) -> None:
+    for name in names:
+        wrap(owner, name)(_read)
+
+
+def _read(plain: Any, source: object, /, *args: Any, **kwargs: Any) -> Any:
+    data = plain(source, *args, **kwargs)
+    note(source)
+    return data
+
+
+def _read_file(plain: Any, file: Callable[[], object], fd: int, /, *args: Any) -> Any:
+    """The collector clears weak references before it runs a destructor, which may still read."""
+    try:
+        return _read(plain, file() or FileIO(fd, closefd=False), *args)
+    except BaseException as error:
+        hide_runtime_frames(error)
+        raise
