@@ -72,6 +72,7 @@ def test_a_file_that_is_damaged_or_not_this_clusters_changes_nothing(replicas, t
     file.write_bytes(whole)
     restore(config, file, True)
     assert len(replicas.sql("SELECT * FROM records", store)) > len(before) > 0
+    assert replicas.sql("UPDATE runs SET state = 'queued' WHERE state = 'cancelled' RETURNING 1", store)  # A resume.
     states = dict(replicas.sql("SELECT id, state FROM runs", store))
     assert {run for run in states if states[run] == "parked"} == {"running", "queued", "cancelled", "parked"}
 
@@ -131,6 +132,9 @@ def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(script
         cluster.command("restore", file, "--replace", "--backup-only")
         cluster.command("start", "gateway1")
 
+        assert client.show("cancelled").state == "cancelled" and client.show("slow").ending.has_passed_limit
+        with psycopg.connect(client.config.conninfo(), target_session_attrs="primary") as store:  # As any resume does.
+            store.execute("UPDATE lookahead.runs SET state = 'queued' WHERE id IN ('cancelled', 'slow')")
         states = {run.id: run.state for run in client.list()}
         assert states == {"before": "finished", "cancelled": "parked", "slow": "parked", "reused": "parked"}
         assert "lost a later run" in client.show("reused").ending.park.reason and client.logs("reused")[0]

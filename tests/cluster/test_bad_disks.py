@@ -11,7 +11,9 @@ from support.replicas import Replicas
 from support.store_nodes import ETCDS, STORES, StoreNodes
 from support.waiting import wait_until
 
-from lookahead.cluster import control, scrub
+from lookahead.cluster import control, layout, scrub
+from lookahead.cluster.rules import Position, Replica
+from lookahead.cluster.store import StoreNode
 from lookahead.store.primary import Lane, Primary
 
 # A real full, unreadable or hanging disk would take a mount. So a node meets each while a file of that name is there.
@@ -139,3 +141,14 @@ async def test_a_statement_that_meets_a_bad_sector_reports_it_and_holds_up_no_ot
                     await asyncio.sleep(0.05)
         finally:
             await primary.close()
+
+
+@pytest.mark.parametrize("waits", [False, True])
+async def test_a_standby_that_waits_for_its_disk_is_not_stuck(tmp_path, waits):
+    config = layout.create(tmp_path)
+    await (node := StoreNode(config, config.node("store1"))).session.close()
+    node._postgres.waits_for_disk = lambda: waits
+    primary = Replica("store2", position=Position(1, 9), primary=True)
+    for _ in range(1000):
+        node._note_progress(Replica("store1", position=Position(1, 1)), [primary], primary)
+    assert node._is_stuck() != waits

@@ -2,10 +2,11 @@
 
 import asyncio
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
+import psycopg
 import pytest
 from support.buckets import BucketServer, as_toml, client_of, names_in
 from support.replicas import Replicas
@@ -19,13 +20,14 @@ from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.core.sealing import Seal
 from lookahead.gateway.bundles import Bundles
-from lookahead.store import compactor, folders
+from lookahead.store import compactor, folders, memory
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
 from lookahead.store.files import Files
 from lookahead.store.objects import Unavailable
 from lookahead.store.packs import Packs
+from lookahead.store.parts import Parts
 from lookahead.store.primary import Lane
 from lookahead.store.sealer import Sealer
 from lookahead.store.sweeper import Sweeper
@@ -233,8 +235,63 @@ async def test_a_volume_gives_back_the_room_of_the_runs_that_have_left_it(new_co
 
 
 async def test_kept_files_stay_rows_while_a_gateway_cannot_read_packs(new_config):
-    conninfo = new_config("live").conninfo()
-    async with joined(conninfo) as store, joined(conninfo, f"older/s{'0' * 15}") as older:
+    async with joined(new_config("live").conninfo()) as store:
+        await Lane(store.primary).run("INSERT INTO marks VALUES ('stopped', %s, 1)", [f"stopped/s{'0' * 15}"])
         await store.queue.submit("run", JOB, {}, take=False)
         await Files(store.primary, packs=Packs(store, WEEK)).put("run", 1, 9, b"piece")
-        assert await Files(older.primary).get("run", 1, 9) == b"piece"
+        assert await Files(store.primary).get("run", 1, 9) == b"piece"
+
+
+async def test_a_backup_fails_if_it_has_lost_the_lock_that_keeps_tables_whole(new_config, tmp_path, monkeypatch):
+    def dump(*arguments, dump=backup.dump):
+        with backup.connect(config) as store:
+            store.execute("SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE locktype = 'advisory'")
+        dump(*arguments)
+
+    monkeypatch.setattr(backup, "dump", dump)
+    async with opened(config := new_config("live")):
+        with pytest.raises(UsageError, match="failed during the backup"):
+            await asyncio.to_thread(backup.backup, config, tmp_path / "backup")
+    assert not (tmp_path / "backup").exists()
+
+
+@pytest.mark.parametrize(
+    "made",
+    [
+        "TABLE lookahead.mine ()",
+        "MATERIALIZED VIEW public.mine AS SELECT count(*) FROM runs",
+        'TABLE public.mine (run text COLLATE "C" REFERENCES runs)',
+    ],
+)
+async def test_a_restore_drops_nothing_that_is_not_the_stores(new_config, tmp_path, made):
+    async with opened(config := new_config("live")) as store:
+        await asyncio.to_thread(backup.backup, config, tmp_path / "backup")
+        await Lane(store.primary).run(f"CREATE {made}", None)
+    with pytest.raises(UsageError, match=r"would drop .*mine"):
+        await asyncio.to_thread(backup.restore, config, tmp_path / "backup", True)
+
+
+@pytest.mark.parametrize("table", ["runs", "bundle_parts"])
+async def test_nothing_is_deleted_on_the_word_of_a_table_that_has_lost_a_page(new_config, table):
+    async with opened(config := new_config("live")) as store:
+        await store.put_bundle("part", b"part")
+        await Parts(store.primary).put_head("head", b"head", ["part"])
+        await store.queue.submit("run", JOB._replace(bundle="head"), {}, take=False)
+        with backup.connect(config) as direct:
+            direct.execute("SET search_path = lookahead; INSERT INTO records_1 VALUES ('run', 1, '', 0, '')")
+            direct.execute(f"UPDATE runs SET shelf = 1; SET session_replication_role = replica; DELETE FROM {table}")
+            with suppress(psycopg.errors.DataCorrupted):
+                direct.execute("SELECT empty_shelf(1::smallint)")
+            assert direct.execute("SELECT 1 FROM records_1").fetchall()
+        await store.expire_folders(0)
+        assert [await store.bundle(name) for name in ("head", "part")] == [b"head", b"part"]
+
+
+async def test_a_gateway_that_sees_the_store_go_back_waits_for_what_the_others_know(new_config, tmp_path, monkeypatch):
+    monkeypatch.setattr(memory, "_PATIENCE_SECONDS", 0)
+    async with opened(new_config("live")) as store:
+        for life in "ab":
+            await Lane(store.primary).run("DELETE FROM marks")
+            await (first := memory.Memory(store, str(tmp_path), f"first/{life}", ["first", "second"])).begin()
+        with pytest.raises(UsageError, match="second may know"):
+            await first.await_others()

@@ -118,3 +118,19 @@ def test_another_machines_node_is_left_to_that_machine(tmp_path, monkeypatch, co
     monkeypatch.setattr("lookahead.cluster.control._launch", lambda *_: pytest.fail("it started a second runner1"))
     with pytest.raises(UsageError, match="not on this machine"):
         cluster.main([command, "runner1", "--dir", str(tmp_path)], standalone_mode=False)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act for another user")
+@pytest.mark.parametrize("command", ["up", "start runner1", "restart runner1", "rotate-secret"])
+def test_root_starts_no_node_of_another_user(path, monkeypatch, command):
+    os.makedirs(data := load(path).node("runner1").data)
+    os.chown(data, 1234, 1234)
+    monkeypatch.setattr(subprocess, "Popen", lambda *_, **__: pytest.fail("it started a node"))
+    with pytest.raises(UsageError, match="belongs to the user with id 1234"):
+        cluster.main([*command.split(), "--dir", str(path)], standalone_mode=False)
+
+
+def test_a_linked_file_stays_linked_through_a_rotation(path, tmp_path):
+    path.symlink_to(real := path.rename(tmp_path / "kept.toml"))
+    rotated = layout.adopt_secret(layout.stage_secret(load(path)))
+    assert path.is_symlink() and load(real).secret == rotated.secret

@@ -25,6 +25,7 @@ def check_runs(cluster):
     assert len(client.list()) == 6 and client.logs("finished")[0].endswith(b"told\nended\n")
     assert client.resume("queued").state == client.resume("running").state == "parked"
     assert client.wait(client.settle("queued", done=False).id).stdout == b"sealed\nended\n"
+    assert (client.show("cancelled").state, client.resume("cancelled").state) == ("cancelled", "parked")
     client.settle("cancelled", done=False, force=True)  # Its runner's machine is gone.
     assert client.wait("cancelled").stdout.endswith(b"told\nended\n")
 

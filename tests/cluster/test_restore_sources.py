@@ -1,5 +1,6 @@
 """A restore takes the fullest source or refuses, and what it replaces can be got back."""
 
+import asyncio
 import os
 import shutil
 from pathlib import Path
@@ -10,7 +11,7 @@ from support.store_nodes import ETCDS, STORES
 from support.waiting import wait_until
 
 from lookahead import Client
-from lookahead.cluster import sources
+from lookahead.cluster import chain_check, programs, sources
 from lookahead.cluster.chains import Chain, Chains
 from lookahead.core.errors import UsageError
 
@@ -64,8 +65,24 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
         with pytest.raises(UsageError, match="another store"), sources.named(config, whole.folder, "another lineage"):
             pass
 
+        shutil.rmtree(whole.folder)
         assert "The replaced store had more of later, nightly.1" in restore(file, "--backup-only")
-        with pytest.raises(AssertionError, match="nothing was changed"):
+        with pytest.raises(AssertionError, match="an earlier restore replaced a store that had more"):
             restore()
         restore(max(Path(data, "archive1").glob("lookahead-replaced-*"), key=os.path.getmtime), "--backup-only")
         assert runs() == everything
+
+        with primary(config) as store:  # As a page of zeros does on every replica, once it is written to.
+            rows = store.execute("DELETE FROM lookahead.batch_rows RETURNING *").fetchall()
+            wait_for_archive(config)
+            assert cluster.command("repair") == "Repaired: batch nightly\n"
+            assert store.execute("TABLE lookahead.batch_rows").fetchall() == rows
+
+        # The archive node replaces a chain that it finds damaged.
+        cluster.command("stop", "archive1")
+        assert "is damaged" not in (cluster.dir / "logs/archive1.log").read_text()
+        assert not asyncio.run(chain_check.is_sound(damaged, programs.postgres_folder()))
+        with (newest := chains.newest_first()[0]).base.open("ab") as base:
+            base.write(b"damage")
+        cluster.command("start", "archive1")
+        wait_until(lambda: chains.newest_first()[0] != newest, 120)

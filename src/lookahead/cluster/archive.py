@@ -3,7 +3,8 @@
 No commit waits for it, and the primary keeps no log for its sake beyond what it keeps for a standby. Whenever it
 connects, it looks for the newest of its files that the primary has too, byte for byte, and goes on from there. If there
 is none, it was away for too long or this is another database, and it begins a new chain. It also begins one when a
-chain's log has outgrown its copy, which bounds the disk that it takes and the time of a restore.
+chain's log has outgrown its copy, which bounds the disk that it takes and the time of a restore, or when its own
+check finds the chain damaged.
 """
 
 from __future__ import annotations
@@ -24,11 +25,11 @@ import psycopg
 from msgspec.structs import replace
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from lookahead.cluster import archive_copy, programs, scrub
+from lookahead.cluster import archive_copy, chain_check, programs, scrub
 from lookahead.cluster.chains import Chain, Chains
 from lookahead.cluster.health import Health
 from lookahead.cluster.log_files import PARTIAL, place_of
-from lookahead.cluster.peers import Supervisor, log
+from lookahead.cluster.peers import Supervisor, ask, log
 from lookahead.core.config import Config, Node
 from lookahead.store.conninfo import Server
 from lookahead.store.primary import Lane, Primary, Rows
@@ -41,6 +42,7 @@ _COMPARED_FILES = 64  # A failover drops only commits that no standby had, which
 _FAILED_STREAMS = 3
 _RETRY_COPY_SECONDS = (1.0, 300.0)  # The first wait and the longest. Each try costs the primary a checkpoint.
 _REPAIR_SECONDS = (5.0, 3600.0)  # The first wait after a report of damage, and the longest between tries.
+_CHECK_SECONDS = 6 * 3600.0
 _STREAM = """
     SELECT (pg_current_wal_lsn() - '0/0')::bigint, (
         SELECT max(flush_lsn - '0/0')::bigint FROM pg_stat_replication
@@ -71,6 +73,7 @@ class ArchiveNode(Supervisor[Health]):
         self._seen: tuple[int, str, bool] | None = None  # A position of the log, and two fields of `About` by then.
         self._repairer: asyncio.subprocess.Process | None = None
         self._repair_at, self._repair_wait = 0.0, 0.0
+        self._check_at, self._damaged = 0.0, set[Chain]()
         self._uploading: asyncio.Task[None] | None = None
         os.environ["PGPASSWORD"] = str(conninfo_to_dict(config.conninfo())["password"])  # A command line is public.
 
@@ -176,6 +179,7 @@ class ArchiveNode(Supervisor[Health]):
         for chain in self._chains.newest_first()[:1]:
             if not await self._is_continued(chain):
                 chain.describe(replace(chain.about(), fate="lost"))
+        self._check_at = 0.0  # A fork shares any damage.
         return await asyncio.to_thread(publish)
 
     # A new chain.
@@ -191,9 +195,18 @@ class ArchiveNode(Supervisor[Health]):
     async def _finish_copy(self) -> None:
         """The old chain has gone on growing during the copy, and ends here."""
         assert self._copier is not None
-        failed, self._copier = self._copier.returncode, None
+        failed, self._copier = bool(self._copier.returncode), None
+        [(position, _)] = await self._query(_STREAM, self.node.name)
+        if not failed and (
+            path := await asyncio.to_thread(scrub.false_header_in_tar, self._chains.draft.base, position)
+        ):
+            log.warning("the copy has a damaged page in %s", path)
+            failed = True
         if failed:
             self._chains.discard_draft()
+            for node in self.config.of_role("store"):
+                if (node.host, str(node.ports["sql"])) == (self._source and (self._source.host, self._source.port)):
+                    await ask(self.session, node, "suspect", Health)  # It then checks its disk.
             return self.say("cannot copy the store: see the log")
         chain = await self._succeed(self._chains.adopt_draft)
         log.info("began the chain %s", chain.folder)
@@ -220,13 +233,21 @@ class ArchiveNode(Supervisor[Health]):
                 self.say("stopped until the store can be copied")
                 self._failed_streams = _FAILED_STREAMS
                 await programs.kill(self._receiver)
-            elif overgrowth > 1:
+            elif overgrowth > 1 or chain in self._damaged:
                 await self._begin_copy()
             else:
                 self._copy_at = self._copy_wait = 0.0
         if self._seen is None:
             self._seen = await self._look_at_store()
+        if time.monotonic() > self._check_at:
+            self._check_at = time.monotonic() + _CHECK_SECONDS
+            self._primary.spawn(self._check(chain))
         await self._repair_if_damaged()
+
+    async def _check(self, chain: Chain) -> None:
+        if not await chain_check.is_sound(chain, programs.postgres_folder(*programs.store_disks(self.config))):
+            log.warning("the chain %s is damaged, so another is begun", chain.folder)
+            self._damaged.add(chain)
 
     async def _look_at_store(self) -> tuple[int, str, bool]:
         """Each statement reads one table, so that it cannot deadlock with a restore or a migration."""

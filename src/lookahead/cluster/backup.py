@@ -28,7 +28,7 @@ from lookahead.cluster import backup_objects, programs
 from lookahead.core import disk
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
-from lookahead.store import memory, rollback
+from lookahead.store import memory, migrations, rollback
 from lookahead.store.bucket import Bucket
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.schema import HAS_VERSION, Schema
@@ -60,11 +60,35 @@ DO $$ BEGIN
     END IF;
 END $$
 """
-_REFUSE = """
+_OURS = sorted(
+    set(re.findall(r"CREATE (?:UNLOGGED )?(?:TABLE|VIEW|SEQUENCE) (\w+)", "".join(migrations.steps("postgres"))))
+)
+# What would go with the schema, though no migration made it. Partitions and columns' sequences belong to their tables.
+_FOREIGN = f"""
+    SELECT string_agg(DISTINCT name, ', ') FROM (
+        SELECT pg_describe_object('pg_class'::regclass, oid, 0) FROM pg_class c
+        WHERE relnamespace = to_regnamespace('lookahead') AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
+            AND relname NOT IN {tuple(_OURS)} AND NOT EXISTS (
+                SELECT FROM pg_depend WHERE objid = c.oid AND classid = refclassid AND classid = 'pg_class'::regclass
+            )
+        UNION ALL SELECT pg_describe_object(classid, objid, objsubid)
+        FROM pg_depend, pg_identify_object(refclassid, refobjid, 0) used,
+            pg_identify_object_as_address(classid, objid, objsubid) its
+        WHERE deptype = 'n' AND used.schema = 'lookahead' AND split_part(object_names[1], '.', 1) <> 'lookahead'
+    ) others (name)
+"""
+_REFUSE = f"""
+    DECLARE
+        others text := ({_FOREIGN});
+    BEGIN
+        IF others IS NOT NULL THEN
+            RAISE 'a restore would drop what is not the store''s (%): move or drop that, and restore again', others;
+        END IF;
+    END;
     IF to_regclass('lookahead.runs') IS NULL THEN RETURN; END IF;
     IF EXISTS (SELECT FROM lookahead.gateways JOIN pg_stat_activity ON application_name = boot) THEN
         RAISE 'a gateway is using the store: stop every gateway, and restore again';
-    ELSIF NOT {replace} AND EXISTS (SELECT FROM lookahead.runs) THEN
+    ELSIF NOT {{replace}} AND EXISTS (SELECT FROM lookahead.runs) THEN
         RAISE 'the store has runs, which a restore would delete: add --replace to do so';
     END IF;
 """
@@ -88,8 +112,9 @@ DO $$ BEGIN
         IF to_regclass('lookahead.forgotten') IS NOT NULL THEN
             INSERT INTO replaced SELECT id FROM lookahead.forgotten;
         END IF;
-        IF to_regclass('lookahead.volumes') IS NOT NULL THEN  -- So that what the bucket has in them still expires.
-            INSERT INTO replaced_volumes SELECT * FROM lookahead.volumes WHERE starts_with(id, '{Bucket.place}');
+        IF to_regclass('lookahead.volumes') IS NOT NULL THEN  -- Their objects expire, but not before an undo.
+            INSERT INTO replaced_volumes
+            SELECT id, greatest(until, now()) FROM lookahead.volumes WHERE starts_with(id, '{Bucket.place}');
         END IF;
     EXCEPTION WHEN data_corrupted OR index_corrupted THEN  -- That may be the reason for the restore.
     END;
@@ -223,9 +248,17 @@ def _nothing_discarded(primary: str) -> Iterator[None]:
         holder.execute("SET statement_timeout = 0; SET lock_timeout = 0")
         holder.execute("SELECT pg_advisory_lock_shared(hashtext('lookahead backup'))")
     except psycopg.OperationalError as error:
-        raise UsageError(f"the store failed during the backup, so try again: {error}") from None
+        raise _failed_meanwhile(error) from None
     with closing(holder):
         yield
+        try:
+            holder.execute("SELECT 1")
+        except psycopg.OperationalError as error:  # The lock went with its server, so the dump may lack a table's rows.
+            raise _failed_meanwhile(error) from None
+
+
+def _failed_meanwhile(error: Exception) -> UsageError:
+    return UsageError(f"the store failed during the backup, so try again: {error}")
 
 
 def _named_in_bucket(folder: Path, dumped: Path) -> Generator[tuple[str, str], None, None]:

@@ -10,6 +10,7 @@ except for `about.json` and the end of the log. The newest chain is the one that
 
 from __future__ import annotations
 
+import hashlib
 import os
 import shutil
 import tarfile
@@ -34,6 +35,7 @@ class About(msgspec.Struct, frozen=True):
     has_runs: bool = False
     confirmed: tuple[str, int] | None = None  # A file of its log and a length, up to which a standby had it too.
     fate: Literal["", "continued", "lost"] = ""  # Whether the store still had that when the next chain began.
+    digest: str = ""  # Of its copy.
 
     def may_have_more(self, lineage: str | None) -> bool:
         """Tell whether a restore of this lineage, or of any, should look at it. A growing chain's label may lag."""
@@ -67,6 +69,10 @@ class Chain(NamedTuple):
         """List the files of the log, oldest first."""
         return segments(self.log)
 
+    def digest(self) -> str:
+        with self.base.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest()
+
     def log_bytes(self) -> int:
         files = self.segments()
         return len(files) * files[0].stat().st_size if files else 0
@@ -81,7 +87,7 @@ def chains_in(folder: Path) -> list[Chain]:
 class Chains:
     def __init__(self, node: Node) -> None:
         self.folder = Path(node.data, "chains")
-        self._draft = Chain(self.folder / "new")
+        self.draft = Chain(self.folder / "new")
 
     def newest_first(self) -> list[Chain]:
         return chains_in(self.folder)
@@ -89,15 +95,15 @@ class Chains:
     def begin_draft(self) -> Path:
         """Return an empty folder, for `pg_basebackup` to write its tar files into."""
         self.discard_draft()
-        self._draft.folder.mkdir(parents=True)
-        return self._draft.folder
+        self.draft.folder.mkdir(parents=True)
+        return self.draft.folder
 
     def discard_draft(self) -> None:
-        shutil.rmtree(self._draft.folder, ignore_errors=True)
+        shutil.rmtree(self.draft.folder, ignore_errors=True)
 
     def adopt_draft(self) -> Chain:
         """Make a chain of what `pg_basebackup` has written."""
-        draft, packed = self._draft, self._draft.folder / "pg_wal.tar"
+        draft, packed = self.draft, self.draft.folder / "pg_wal.tar"
         draft.log.mkdir()
         with tarfile.open(packed) as files:
             for member in files:
@@ -107,16 +113,16 @@ class Chains:
         packed.unlink()
         last = draft.segments()[-1]
         last.rename(last.with_suffix(PARTIAL))  # The server may have added to it since.
-        return self._publish(About(needs=last.name))
+        return self._publish(About(needs=last.name, digest=draft.digest()))
 
     def fork(self, chain: Chain, last: Path) -> Chain:
         """Make a chain that shares the files of another up to `last`, where the store's log has taken another way."""
         self.begin_draft()
-        self._draft.log.mkdir()
-        os.link(chain.base, self._draft.base)
+        self.draft.log.mkdir()
+        os.link(chain.base, self.draft.base)
         histories = [path for path in chain.log.glob("*.history") if int(path.stem, 16) <= place_of(last)[1]]
         for path in [*histories, *(path for path in chain.segments() if place_of(path) <= place_of(last))]:
-            os.link(path, self._draft.log / path.name)
+            os.link(path, self.draft.log / path.name)
         return self._publish(msgspec.structs.replace(chain.about(), confirmed=None, fate=""))
 
     def prune(self) -> None:
@@ -134,14 +140,14 @@ class Chains:
         others = sorted(lost, key=lambda chain: (abouts[chain].has_runs, chain.folder), reverse=True)
         for chain in abouts.keys() - {*own[:_OWN_CHAINS], *others[:_OTHER_CHAINS]}:
             self.discard_draft()
-            chain.folder.rename(self._draft.folder)  # First, so that half a chain is never taken for one.
+            chain.folder.rename(self.draft.folder)  # First, so that half a chain is never taken for one.
             self.discard_draft()
 
     def _publish(self, about: About) -> Chain:
-        self._draft.describe(about)
-        for path in self._draft.base, self._draft.log, self._draft.folder:
+        self.draft.describe(about)
+        for path in self.draft.base, self.draft.log, self.draft.folder:
             disk.sync(path)
         number = max((int(path.name) for path in self.folder.iterdir() if path.name.isdigit()), default=0) + 1
-        chain = Chain(self._draft.folder.rename(self.folder / f"{number:06}"))
+        chain = Chain(self.draft.folder.rename(self.folder / f"{number:06}"))
         disk.sync(self.folder)
         return chain

@@ -31,6 +31,7 @@ from lookahead.process import proc
 START_SECONDS = 180.0
 DRAIN_SECONDS = 10.0
 _REPORT_SECONDS = (3.0, 30.0)  # The first word of what holds up a stop, and the time between later ones.
+_HANDOVER_SECONDS = 90.0  # A trial replay may take a minute, and the script then has to reach its next step.
 _POLL = 0.05
 _BLOCKED_SECONDS = 3.0
 _ARCHIVE_SECONDS = 60.0  # Its first copy may take hours, or its disk be full. The cluster works without it.
@@ -65,12 +66,20 @@ def _of_this_machine(config: Config, names: Sequence[str]) -> list[Node]:
     return nodes
 
 
+def check_user(nodes: Sequence[Node]) -> None:
+    """Root must not start another user's nodes: scripts would run as root, and the disks would change hands."""
+    for node in nodes if os.geteuid() == 0 else ():
+        owner = os.stat(node.data).st_uid if os.path.exists(node.data) else 0
+        if owner and not (node.role == "store" and owner == programs.stand_in_for_root().pw_uid):
+            raise UsageError(f"{node.name} belongs to the user with id {owner}: run this with `sudo -u '#{owner}'`")
+
+
 def remove(config: Config, names: Sequence[str], seconds: float, report: Report) -> None:
     """Stop nodes and take them out of cluster.toml. One of another machine must be down already."""
     elsewhere = [node for node in map(config.node, names) if pid_of(config, node) is None and not is_here(node)]
     states = asyncio.run(_survey(config, [*elsewhere, *config.of_role("gateway")])) if elsewhere else {}
     gone = {node.name for node in elsewhere if states[node.name] in (SILENT, Health("connecting"))}
-    stop(config, *(name for name in names if name not in gone), seconds=seconds, report=report)
+    _retire(config, _of_this_machine(config, [name for name in names if name not in gone]), seconds, report)
     layout.remove_nodes(config, list(dict.fromkeys(names)))
 
 
@@ -125,6 +134,7 @@ def restart(config: Config, names: Sequence[str], report: Report, seconds: float
     nodes = _of_this_machine(config, names) or running
     if not nodes:
         raise UsageError(f"no node of {config.path} is running on this machine: start them with `lookahead cluster up`")
+    check_user(nodes)
     # A runner or a gateway may be being restarted just because it is not ready.
     others = [node for node in running if node not in nodes or "gate" in node.ports]
     others = [node for node in others if node.role != "archive"]  # The cluster works without that.
@@ -134,7 +144,7 @@ def restart(config: Config, names: Sequence[str], report: Report, seconds: float
         if node.role in ("etcd", "store"):
             wait(config, *(peer.name for peer in config.of_role(node.role) if peer != node))
         report(f"restarting {node.name}")
-        stop(config, node.name, seconds=seconds, report=report)
+        _retire(config, [node], seconds, report)
         _wait_until_ready(config, [node], _launch(config, [node]), may_be_blocked=False)
 
 
@@ -188,6 +198,7 @@ def _taking_turns(config: Config) -> Iterator[None]:
 
 def _start_keepers(config: Config, nodes: Sequence[Node]) -> dict[str, subprocess.Popen[bytes]]:
     nodes = [node for node in nodes if pid_of(config, node) is None]
+    check_user(nodes)
     roles = {node.role for node in nodes}
     for node in nodes:
         if node.role in ("store", "archive"):
@@ -323,16 +334,30 @@ def _ask_to_drain(config: Config, nodes: Sequence[Node], is_urgent: bool = False
     return pids
 
 
-def _stop(config: Config, nodes: Sequence[Node], seconds: float, report: Report | None = None) -> None:
+def _retire(config: Config, nodes: Sequence[Node], seconds: float, report: Report) -> None:
+    """Stop nodes. After `seconds` a runner is not killed at once, but moves its scripts between their steps."""
+    if runners := [node for node in nodes if node.role == "runner"]:
+        _stop(config, runners, seconds + _HANDOVER_SECONDS, report, move_after=seconds)
+    _stop(config, [node for node in nodes if node not in runners], seconds, report)
+
+
+def _stop(
+    config: Config, nodes: Sequence[Node], seconds: float, report: Report | None = None, move_after: float = math.inf
+) -> None:
     pids = _ask_to_drain(config, nodes, is_urgent=not seconds)
     _signal(config, nodes, signal.SIGCONT)
-    deadline = time.monotonic() + seconds
+    deadline, move_at = time.monotonic() + seconds, time.monotonic() + move_after
     report_at = time.monotonic() + _REPORT_SECONDS[0]
     while left := [node for node in nodes if pid_of(config, node) == pids.get(node.name, 0)]:
         if report and time.monotonic() > report_at:
             report_at += _REPORT_SECONDS[1]
             for node in left:
-                report(_holdup(node, max(0.0, deadline - time.monotonic())))
+                report(_holdup(node, max(0.0, min(move_at, deadline) - time.monotonic())))
+        if time.monotonic() > move_at + 1:  # Two signals at once could be handled in either order.
+            move_at = math.inf
+            for node in left:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pids[node.name], signal.SIGTERM)
         if time.monotonic() > deadline + 1:
             _signal(config, left, signal.SIGKILL)
         time.sleep(_POLL / 2)

@@ -11,6 +11,10 @@ _RUNS = """
     SELECT id, base, state = 'finished', epoch, coalesce(sealed_rows, rows, 0)
     FROM lookahead.runs LEFT JOIN lookahead.sizes ON run = id
 """
+_OLD = """
+    SELECT id, extract(epoch FROM now() - ended)::float8 FROM lookahead.runs
+    WHERE state = 'finished' AND ended < now() - interval '30 days'
+"""
 _OWNERS = """
     SELECT id FROM lookahead.runs WHERE id = ANY (%(names)s) OR bundle = ANY (%(names)s)
         OR bundle IN (SELECT bundle FROM lookahead.bundle_parts WHERE part = ANY (%(names)s))
@@ -22,6 +26,7 @@ class Holdings(NamedTuple):
     last_mark: int  # When a gateway was last there.
     runs: dict[str, tuple[int, ...]]  # Each one's base, and then numbers that grow as it goes on.
     deleted: dict[str, int]  # The runs with this id and a lower base were deleted on purpose, or have expired.
+    ages: dict[str, float]  # In seconds, of the runs that finished longer ago than a store remembers a deletion.
 
     @classmethod
     def of(cls, store: psycopg.Connection[Any]) -> Holdings:
@@ -29,7 +34,8 @@ class Holdings(NamedTuple):
         [(lineage,)] = store.execute("SELECT max(lineage::text) FROM lookahead.version")
         [(mark,)] = store.execute("SELECT coalesce(max(at), 0) FROM lookahead.marks")
         runs = {run: tuple(progress) for run, *progress in store.execute(_RUNS)}
-        return cls(lineage, mark, runs, dict(store.execute("SELECT id, base FROM lookahead.deleted").fetchall()))
+        deleted = dict(store.execute("SELECT id, base FROM lookahead.deleted").fetchall())
+        return cls(lineage, mark, runs, deleted, dict(store.execute(_OLD).fetchall()))
 
     def lacks(self, other: Holdings) -> list[str]:
         """List the runs of which the other store has more."""
@@ -38,6 +44,9 @@ class Holdings(NamedTuple):
             for run, progress in other.runs.items()
             if progress > self.runs.get(run, (self.deleted.get(run, 0),))  # A tuple is greater than its beginning.
         )
+
+    def unexpired(self, keep_seconds: float) -> Holdings:
+        return self.without([run for run, age in self.ages.items() if age > keep_seconds])
 
     def without(self, runs: Collection[str]) -> Holdings:
         return self._replace(runs={run: self.runs[run] for run in self.runs.keys() - runs})

@@ -166,9 +166,9 @@ def _editing(config: Config) -> Iterator[Any]:
 
 
 @contextmanager
-def locked(folder: Path) -> Iterator[None]:
-    """Commands that overlap take turns at this."""
-    lock = os.open(folder, os.O_RDONLY)
+def locked(path: Path) -> Iterator[None]:
+    """Commands that overlap take turns at this folder or file. A file is made if there is neither."""
+    lock = os.open(path, os.O_RDONLY | (0 if path.exists() else os.O_CREAT), 0o644)
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
@@ -183,6 +183,7 @@ def _save(document: Any, path: Path) -> None:
 
 def _write(text: str, path: Path) -> None:
     """Replace a file whole, so that it survives a power loss. Only its owner can read it."""
+    path = path.resolve()  # A link to it stays one.
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:  # Mode 0600.
         file.write(text)
         file.flush()

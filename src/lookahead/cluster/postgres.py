@@ -277,6 +277,16 @@ class Postgres:
                     return title, self._pages, {file.path for file in child.open_files()}
         return ()
 
+    def waits_for_disk(self) -> bool:
+        """Whether any process of the server is waiting for its device just now."""
+        with contextlib.suppress(psutil.Error):
+            server = psutil.Process(self._server.pid) if self._server else None
+            for process in (server, *server.children()) if server else ():
+                with contextlib.suppress(psutil.Error):
+                    if process.status() == psutil.STATUS_DISK_SLEEP:
+                        return True
+        return False
+
     def _processes(self) -> list[psutil.Process]:
         here = str(self.pgdata.resolve())
         found = []

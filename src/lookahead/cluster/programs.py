@@ -69,6 +69,11 @@ def major_version(folder: Path) -> int:
     return int(found[1]) if (found := re.search(r"\(PostgreSQL\) (\d+)", said)) else 0
 
 
+def stand_in_for_root() -> pwd.struct_passwd:
+    users = {user.pw_name: user for user in pwd.getpwall()}
+    return users.get("postgres") or users["nobody"]
+
+
 def leave_root(folder: str | Path) -> list[str]:
     """Return the start of a command that runs a program as an ordinary user, who is given `folder`.
 
@@ -78,8 +83,7 @@ def leave_root(folder: str | Path) -> list[str]:
         return []
     if shutil.which("setpriv") is None:
         raise UsageError("PostgreSQL needs setpriv to give up root: install util-linux, or start it as another user")
-    users = {user.pw_name: user for user in pwd.getpwall()}
-    user = users.get("postgres") or users["nobody"]
+    user = stand_in_for_root()
     subprocess.run(["chown", "-R", f"{user.pw_uid}:{user.pw_gid}", folder], check=True)
     status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
     # Containers withhold the narrower capability.

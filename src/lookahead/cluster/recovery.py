@@ -16,7 +16,7 @@ import os
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 from typing import Any
@@ -81,12 +81,12 @@ class Restore:
 
     @contextmanager
     def _turn(self) -> Iterator[None]:
-        try:
-            self._workplace.mkdir(0o700, exist_ok=True)
-            (turn := self._workplace / ".lookahead-turn.lock").touch()
-        except OSError as error:
-            raise UsageError(f"cannot write in {self._workplace} ({error.strerror}): give a --work-dir") from None
-        with layout.locked(turn):
+        with ExitStack() as turn:
+            try:
+                self._workplace.mkdir(0o700, exist_ok=True)
+                turn.enter_context(layout.locked(self._workplace / ".lookahead-turn.lock"))
+            except OSError as error:
+                raise UsageError(f"cannot write in {self._workplace} ({error.strerror}): give a --work-dir") from None
             yield
 
     def _goes_past(self, served: sources.Served, file: Path, is_named: bool) -> bool:
@@ -119,7 +119,7 @@ class Restore:
                 continue
             _load_beside(replaced, served.scratch, database := f"replaced{number}")
             with served.scratch.connect(database) as earlier:
-                if runs := served.holdings.lacks(Holdings.of(earlier)):
+                if runs := served.holdings.lacks(Holdings.of(earlier).unexpired(self._config.keep_runs_seconds)):
                     raise UsageError(
                         f"an earlier restore replaced a store that had more of {some(runs)}, so nothing was changed: "
                         f"restore {replaced} with --backup-only to get that store back, or move that file away"

@@ -2,11 +2,13 @@
 
 If a page turns to zeros under the primary, PostgreSQL takes it for a new one. The next write into it then empties it on
 the standbys too, and in any replay of the archive. The table `sizes` tells which runs that has damaged. A replay that
-stops just before that write still has their rows, and a search by halves finds the place.
+stops just before that write still has their rows, and a search by halves finds the place. A batch
+counts its own rows, and is repaired as a run is, under a name that no run can have.
 """
 
 from __future__ import annotations
 
+import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
@@ -15,7 +17,7 @@ import psycopg
 
 from lookahead.cluster import scrub
 from lookahead.cluster.chains import Chain
-from lookahead.cluster.run_copies import copy_runs
+from lookahead.cluster.run_copies import copy_batch_rows, copy_runs
 from lookahead.cluster.scratch import START, PastTheEnd, replayed
 
 _SMALLEST_RECORD = 24  # Bytes of the log.
@@ -52,7 +54,11 @@ _DAMAGED = """
     rows > coalesce(present, 0) OR pieces > coalesce(kept, 0) OR slices > coalesce(sliced, 0)
     OR packs > coalesce(whole_packs, 0) OR hash IS NULL
 """
-_NAMED = "run = ANY (%s)"
+_BATCH = "\0"  # Before a batch's name.
+_BATCHES = """
+    SELECT name, loaded - coalesce(present, 0) FROM lookahead.batches
+    LEFT JOIN (SELECT batch, count(*) AS present FROM lookahead.batch_rows GROUP BY batch) rows ON batch = name
+"""
 
 
 class _Count(NamedTuple):
@@ -75,11 +81,16 @@ class _Probe(NamedTuple):
 
 
 def damaged_runs(store: psycopg.Connection[Any]) -> list[str]:
-    return sorted(_count(store, _DAMAGED))
+    return sorted(_count(store))
 
 
 def repair(store: psycopg.Connection[Any], chains: Sequence[Chain]) -> tuple[list[str], list[str]]:
-    """Return the runs that were repaired, and those that are still damaged. `chains` are this store's, newest first."""
+    """Name what was repaired, and what is still damaged. `chains` are this store's, newest first."""
+    repaired, left = ([name.replace(_BATCH, "batch ") for name in names] for names in _repair(store, chains))
+    return repaired, left
+
+
+def _repair(store: psycopg.Connection[Any], chains: Sequence[Chain]) -> tuple[list[str], list[str]]:
     before = left = damaged_runs(store)
     if not (before and chains):
         return [], left
@@ -129,7 +140,7 @@ def _probe(chain: Chain, until: int | None, runs: list[str]) -> _Probe:
         [(reached, has_sizes)] = past.execute(
             "SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint, to_regproc('lookahead.has_files') IS NOT NULL"
         )
-        return _Probe(until or reached, defaultdict(_Count, _count(past, _NAMED, runs) if has_sizes else {}))
+        return _Probe(until or reached, defaultdict(_Count, _count(past, runs) if has_sizes else {}))
 
 
 def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs: list[str]) -> None:
@@ -137,9 +148,12 @@ def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs
     with replayed(chain, position) as scratch, scratch.connect() as past:
         while runs:
             with store.transaction():
-                store.execute("SELECT FROM lookahead.runs WHERE id = ANY (%s) ORDER BY id FOR NO KEY UPDATE", [runs])
-                copy_runs(past, store, runs)
-                counts = _count(store, _NAMED, runs)
+                ids = [run for run in runs if not run.startswith(_BATCH)]
+                store.execute("SELECT FROM lookahead.runs WHERE id = ANY (%s) ORDER BY id FOR NO KEY UPDATE", [ids])
+                copy_runs(past, store, ids)
+                if batches := [run.removeprefix(_BATCH) for run in runs if run.startswith(_BATCH)]:
+                    copy_batch_rows(past, store, batches)
+                counts = _count(store, runs)
                 right = [run for run, count in counts.items() if count[1:] == _Count()[1:]]
                 if len(right) == len(runs):
                     return
@@ -147,11 +161,19 @@ def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs
                 raise psycopg.Rollback
 
 
-def _count(store: psycopg.Connection[Any], condition: str, *values: object) -> dict[str, _Count]:
+def _count(store: psycopg.Connection[Any], names: list[str] | None = None) -> dict[str, _Count]:
+    """Count the rows of these runs and batches, or by default of all that are damaged."""
+    condition = _DAMAGED if names is None else "run = ANY (%(ids)s)"
+    values = {"ids": [name for name in names or () if not name.startswith(_BATCH)]}
     with store.transaction():
         store.execute(_NO_INDEXES)
         [(has_objects,)] = store.execute("SELECT to_regclass('lookahead.objects') IS NOT NULL")
         [(has_packs,)] = store.execute("SELECT to_regclass('lookahead.packs') IS NOT NULL")
         packs = _PACKS if has_packs else _BEFORE_PACKS
         query = f"{_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} {packs} WHERE {condition}"
-        return {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}
+        counts = {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}
+        [(has_batches,)] = store.execute("SELECT to_regclass('lookahead.batches') IS NOT NULL")
+        for batch, lost in store.execute(_BATCHES) if has_batches else ():
+            if lost > 0 if names is None else _BATCH + batch in names:
+                counts[_BATCH + batch] = _Count(os.urandom(8).hex(), lost)  # Nothing tells when its rows last changed.
+        return counts

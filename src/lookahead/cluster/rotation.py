@@ -30,6 +30,7 @@ _STREAMING = "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'
 def rotate_secret(config: Config) -> list[str]:
     """Rotate the secret. Returns the names of the nodes that the operator has to restart, if some are elsewhere."""
     here = [node for node in config.nodes if control.is_here(node)]
+    control.check_user(here)
     (turn := run_file(config, "rotation")).parent.mkdir(mode=0o700, exist_ok=True)
     turn.touch()
     with layout.locked(turn):

@@ -43,6 +43,11 @@ _TABLES = f"""
     )$$ WHERE to_regclass('lookahead.volumes') IS NOT NULL
 """
 _ON_SHELF = "coalesce((SELECT shelf FROM lookahead.runs WHERE id = run), 0) = {}"
+_FOLLOW_RUNS = """
+    UPDATE lookahead.batch_rows SET state = coalesce((
+        SELECT CASE WHEN state IN ('finished', 'failed') THEN 'ended' ELSE state END FROM lookahead.runs WHERE id = run
+    ), 'deleted') WHERE batch = ANY (%s) AND run IS NOT NULL AND state IN ('queued', 'running', 'parked', 'cancelled')
+"""
 _COLUMNS = """
     SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute
     WHERE attrelid = format('lookahead.%%I', %s::text)::regclass AND attnum > 0 AND NOT attisdropped
@@ -54,9 +59,21 @@ def copy_runs(source: psycopg.Connection[Any], target: psycopg.Connection[Any], 
 
     No trigger fires, so the counts in `sizes` stay as they are.
     """
+    _copy(source, target, source.execute(_TABLES).fetchall(), runs)
+
+
+def copy_batch_rows(source: psycopg.Connection[Any], target: psycopg.Connection[Any], batches: Sequence[str]) -> None:
+    """Do the same for the rows of batches. A row could not follow its run while it was lost, and catches up."""
+    _copy(source, target, [("batch_rows", "batch = ANY (%1$s)")], batches)
+    target.execute(_FOLLOW_RUNS, [list(batches)])
+
+
+def _copy(
+    source: psycopg.Connection[Any], target: psycopg.Connection[Any], tables: list[tuple[str, str]], keys: Sequence[str]
+) -> None:
     target.execute("SET LOCAL session_replication_role = replica")
-    ids = sql.SQL("{}::text[]").format(list(runs)).as_string(source)
-    for name, condition in source.execute(_TABLES).fetchall():
+    ids = sql.SQL("{}::text[]").format(list(keys)).as_string(source)
+    for name, condition in tables:
         [(names,)] = source.execute(_COLUMNS, [name])
         table, columns = sql.Identifier("lookahead", name), sql.SQL(", ").join(map(sql.Identifier, names))
         chosen = sql.SQL("SELECT {} FROM {}").format(columns, table)

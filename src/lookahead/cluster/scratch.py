@@ -52,8 +52,7 @@ def replayed(chain: Chain, until: int | None = None, name: str = "scratch") -> I
     Servers with one `name` take turns.
     """
     beside, prefix = chain.folder.parent, f".lookahead-{name}-"  # That folder may be the operator's own.
-    (turn := beside / f".lookahead-{name}.lock").touch()
-    with layout.locked(turn):
+    with layout.locked(beside / f".lookahead-{name}.lock"):
         disk.clear_leftovers(beside, prefix)
         pgdata = Path(tempfile.mkdtemp(prefix=prefix, dir=beside))
         folder = os.open(pgdata, os.O_RDONLY)  # A socket's path must be short, which this makes it.

@@ -13,6 +13,7 @@ import errno
 import os
 import re
 import struct
+import tarfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -78,6 +79,16 @@ def false_header_in_copy(pgdata: Path, position: int) -> Path | None:
     return next((path for path, _, _ in _odd_pages(_files(pgdata), position)), None)
 
 
+def false_header_in_tar(base: Path, position: int) -> str | None:
+    with tarfile.open(base) as files:
+        for member in files:
+            if _is_table(Path(member.name)) and (file := files.extractfile(member)):
+                while len(page := file.read(PAGE)) == PAGE:
+                    if _is_odd(page, position):
+                        return member.name
+    return None
+
+
 async def position_of(login: str) -> int:
     async with await psycopg.AsyncConnection.connect(login, autocommit=True) as server:
         return int((await _rows(server, _POSITION))[0][0])
@@ -90,13 +101,22 @@ def _files(pgdata: Path) -> list[Path]:
 
 
 def _odd_pages(paths: Iterable[Path], position: int) -> Iterator[tuple[Path, int, bytes]]:
-    """Yield the place and header of each page that has content, yet says it is unused or newer than `position`."""
+    """Yield the place and header of each page that `_is_odd`."""
     for path in paths:
-        is_table = _TABLE_FILE.fullmatch(path.name) and (path.match("base/*/*") or path.match("global/*"))
+        is_table = _is_table(path)
         for start, page in _pages(path):
-            high, low, rows_start = _HEAD.unpack_from(page)
-            if is_table and (high << 32 | low > position if rows_start else page != _BLANK):
+            if is_table and _is_odd(page, position):
                 yield path, start, page[: _HEAD.size]
+
+
+def _is_table(path: Path) -> bool:
+    return bool(_TABLE_FILE.fullmatch(path.name)) and (path.match("base/*/*") or path.match("global/*"))
+
+
+def _is_odd(page: bytes, position: int) -> bool:
+    """Tell whether a page has content, yet says that it is unused or newer than `position`."""
+    high, low, rows_start = _HEAD.unpack_from(page)
+    return bool(high << 32 | low > position) if rows_start else page != _BLANK
 
 
 def _pages(path: Path) -> Iterator[tuple[int, bytes]]:

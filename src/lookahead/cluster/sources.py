@@ -99,7 +99,8 @@ def _choose(config: Config, sources: list[Source], lineage: str | None) -> Sourc
     for source in sources:
         with _served(config, source, lineage) as served:
             found |= {source: served.holdings} if served else {}
-    lacking = {source: {run for other in found.values() for run in own.lacks(other)} for source, own in found.items()}
+    wanted = [holdings.unexpired(config.keep_runs_seconds) for holdings in found.values()]
+    lacking = {source: {run for other in wanted for run in own.lacks(other)} for source, own in found.items()}
     if found and all(lacking.values()):
         raise UsageError(
             "no chain has all that the others have, so nothing was changed:\n"

@@ -53,12 +53,12 @@ class StoreNode(Supervisor[Replica]):
         self._copied_from = ""  # Until that copy has been compared with the third replica.
         self._suspects: dict[str, int] = {}
         self._alarms: set[object] = set()  # The signs of damage for which it has last checked its disk.
-        self._is_reported = False
+        self._is_reported, self._failed_archive_copies = False, 0
         self._rewound = 0  # The timeline that it last rewound to. A second try at that would do no better.
         self._starts = 0  # Since the server last answered.
         self._goal: Position | None = None  # Where the primary was when this node began to follow it.
         self._progress: object = None
-        self._still_ticks = self._full_steps = 0
+        self._still_ticks = self._slow_ticks = self._full_steps = 0
         self._promoting_until = 0.0
         self._next_claim = 0.0
         self._vouched_to = ""
@@ -74,6 +74,7 @@ class StoreNode(Supervisor[Replica]):
         self._vigils: dict[str, asyncio.Task[None]] = {}  # For a peer that is the primary. It ends if that is absent.
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
+        self.app.router.add_post("/suspect", self._hear_suspicion)
 
     def write_credentials(self) -> None:
         super().write_credentials()
@@ -299,6 +300,7 @@ class StoreNode(Supervisor[Replica]):
         if _is_going(self._inspecting):
             return
         counts = {(other.name, other.process): other.suspects.get(me.name, 0) for other in others}
+        counts["an archive", None] = self._failed_archive_copies
         alarms: set[object] = {(peer, count.bit_length()) for peer, count in counts.items() if count}
         alarms |= {"reported"} if self._is_reported else set()
         is_alarmed, self._alarms = bool(alarms - self._alarms) and not me.damaged, alarms
@@ -315,7 +317,12 @@ class StoreNode(Supervisor[Replica]):
         progress = me.position or self._postgres.recovery_progress()
         behind = me.position is None or (primary is not None and me.position < (primary.position or NOTHING))
         behind |= me.writing and rules.can_be_replaced(me, others)  # Its disk may hang.
-        self._still_ticks = self._still_ticks + 1 if behind and progress == self._progress else 0
+        if not behind or progress != self._progress:
+            self._still_ticks = self._slow_ticks = 0
+        elif self._still_ticks > 1 and not me.primary and self._postgres.waits_for_disk():
+            self._slow_ticks += 1  # A restart or a copy would only give that disk more to do.
+        else:
+            self._still_ticks += 1
         self._progress = progress
         if me.position is not None:
             self._starts, self._failed_starts, self._log_end = 0, 0, None
@@ -350,6 +357,8 @@ class StoreNode(Supervisor[Replica]):
                 self._promoting_until = 0.0
             if not others:
                 self.say(f"waiting for {self.absent()}")
+            elif self._slow_ticks > _STUCK_TICKS:
+                self.say("held up by its disk")
             elif self.state in ("primary", "standby") or await self._patroni_answers():
                 self.say("primary" if me.primary else "standby")
         elif time.monotonic() > self._next_claim and rules.should_claim(me, others):
@@ -403,6 +412,10 @@ class StoreNode(Supervisor[Replica]):
         self._trusted &= not self._postgres.has_crashed  # Nobody saw how far it had got.
         await asyncio.gather(programs.kill(self._patroni), self._postgres.stop())  # Either may hang on the disk.
         self._patroni = None
+
+    async def _hear_suspicion(self, request: web.Request) -> web.Response:
+        self._failed_archive_copies += 1
+        return answer(await self.status())
 
     async def _elect(self, request: web.Request) -> web.Response:
         """Patroni holds the leader key, and promotes this replica if the answer is true."""

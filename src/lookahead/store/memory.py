@@ -4,7 +4,7 @@ That happens when two replicas get old disks back, and at a restore. The replica
 mark in the store twice a second, keeps a copy, and compares them before it uses a primary. It also keeps the ids that
 it has accepted. If its own disk is lost or full, it goes on without.
 
-After a restore, any gateway may know of an id that the store has lost. So none takes a submit until all have been here.
+After either, any gateway may know of an id that the store has lost. So none takes a submit until all have been here.
 """
 
 from __future__ import annotations
@@ -35,6 +35,10 @@ _MARK = """
     INSERT INTO marks VALUES (%(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1))
     ON CONFLICT (gateway) DO UPDATE SET boot = excluded.boot, at = greatest(excluded.at, marks.at + 1)
     RETURNING at, ARRAY(SELECT gateway FROM marks WHERE boot = '' AND gateway <> %(name)s)
+"""
+_AWAIT = """
+    INSERT INTO marks SELECT unnest(%s::text[]), '', 0
+    ON CONFLICT (gateway) DO UPDATE SET boot = '' WHERE marks.at <= %s RETURNING gateway
 """
 # Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
 # Under a name that has a mark, another life that is still going has been stepped back to that release.
@@ -107,7 +111,7 @@ class Memory:
             if time.monotonic() - began > _PATIENCE_SECONDS:
                 raise Refused(
                     f"the store was restored, and {' and '.join(sorted(self._awaited))} may know that this id has run "
-                    "since the backup: start every gateway once, on an empty disk if its own is lost, and submit "
+                    "since that copy: start every gateway once, on an empty disk if its own is lost, and submit "
                     "again. Or delete it from cluster.toml, and restart the other gateways"
                 )
             await asyncio.sleep(_MARK_SECONDS / 5)
@@ -155,6 +159,8 @@ class Memory:
             log.warning("the store %s: unfinished runs are stopped, and lost ids will park", _WENT_BACK)
             await execute(rollback.stop_batches(_WENT_BACK), None)
             await execute(rollback.fail_unfinished(_WENT_BACK, last / 1e6 + _MARK_SECONDS), None)
+            others = [name for name in self._gateways if name != self._names["name"]]
+            self._awaited |= {name for (name,) in await execute(_AWAIT, [others, last + _MARK_SECONDS * 1e6])}
         if not self._knows_all_since(kept):
             await execute(rollback.doubt_waiting_rows(_WENT_BACK), None)
         if kept < last:

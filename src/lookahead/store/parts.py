@@ -16,7 +16,8 @@ _PUT = """
             AND (%(team)s::text = '' OR EXISTS (SELECT FROM team_folders WHERE bundle = hash AND team = %(team)s))
         RETURNING hash
     ), lacking AS (SELECT unnest(%(parts)b::text[]) EXCEPT SELECT hash FROM present), saved AS (
-        INSERT INTO bundles SELECT %(bundle)s, %(data)b WHERE NOT EXISTS (TABLE lacking) ON CONFLICT (hash)
+        INSERT INTO bundles (hash, data, parts)
+        SELECT %(bundle)s, %(data)b, %(parts)b::text[] WHERE NOT EXISTS (TABLE lacking) ON CONFLICT (hash)
         DO UPDATE SET data = excluded.data, added = now(), volume = NULL, object = NULL WHERE bundles.object IS NOT NULL
     ) TABLE lacking
 """

@@ -43,7 +43,7 @@ _OLDER = "'/[0-9a-fs][0-9a-f]{15}$'"
 _BEGIN = f"""
     WITH begun AS (
         UPDATE version SET seals_runs = true, version = greatest(version, %(step)s) WHERE NOT seals_runs AND (
-            %(seconds)s::float8 IS NULL
+            %(seconds)s::float8 IS NULL AND NOT EXISTS (SELECT FROM marks WHERE boot ~ {_OLDER})
             OR (SELECT min(ended) < now() - make_interval(secs => %(seconds)s) FROM runs WHERE state = 'finished')
         ) AND NOT EXISTS (
             SELECT FROM gateways WHERE state <> 'dead' AND boot ~ {_OLDER} AND (
@@ -122,7 +122,7 @@ def volume_seconds(keep_seconds: float) -> float:
 async def shut_out_older(lane: Lane, seconds: float | None = None) -> bool:
     """Keep out the gateways that cannot read objects, once none is left, and return whether that has been done.
 
-    With `seconds`, it waits until some run has been finished for so long.
+    With `seconds`, it waits until some run has been finished for so long. Without, even a stopped one is waited for.
     """
     values = {"step": migrations.number_of("131_sealed_runs.sql"), "seconds": seconds}
     return await lane.run(_BEGIN, values, barrier=False) == [(True,)]
