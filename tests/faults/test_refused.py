@@ -122,6 +122,12 @@ def test_the_next_turn_of_a_loop_is_not_taken_for_a_retry(place):
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 3), settled.stderr
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the script's own retry cannot be told from its next vote")
+def test_a_script_whose_own_loop_retries_it_goes_on(clustered):
+    start_refused(clustered, "print(next(status for status in iter(pay, None) if status != 429))")
+    assert clustered.finish() == "200\n"
+
+
 def test_a_cluster_does_not_take_the_saved_refusal_for_a_late_outcome(clustered):
     start_refused(clustered, "print(pay())")
     clustered.finish(PARKED)

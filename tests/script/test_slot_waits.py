@@ -17,7 +17,7 @@ from lookahead.script.boundary import slot_waits
         ([(0, 4, inf)], [], 4),
         ([(0, inf, inf)], [], 10),
         ([(0, 2, 5), (5, 8, inf)], [], 5),
-        ([(0, 2, inf), (1, 3, inf)], [], 3),
+        ([(0, 2, inf), (1, 3, inf)], [], 2),
         ([(-9, -5, -1), (1, 1, inf)], [], 0),
         ([(0, 0, inf), (0, inf, inf)], [], 0),
         ([(0, 0, inf), (0, inf, inf)], [1], 10),
@@ -92,6 +92,29 @@ def test_no_timer_of_the_scripts_counts_it(scripts):
     assert outcome.stdout.split() == ["answered"] * 5, outcome.stderr
 
 
+def test_a_timer_ends_a_crowd_of_calls_that_never_stops_waiting(monkeypatch):
+    """Three workers share one slot for calls of a second, so each has had ten seconds of its own after thirty."""
+    monkeypatch.setattr(slot_waits, "monotonic", lambda: 33)
+    calls = [SimpleNamespace(needed=max(0, n - 2), left=n, ended=n + 1) for n in range(33)]
+    assert slot_waits.time_owed(10, 0, calls, []) == 0
+
+
 def test_a_side_effect_is_not_sent_again_because_it_used_up_a_deadline_by_the_clock(scripts):
     outcome, events = run(scripts, DEADLINE)
     assert (outcome.code, events.count("pay")) == (PARKED, 1), outcome.stderr
+
+
+UNHELD = """
+items = queue.Queue()
+taken = pool.submit(items.get, timeout=1)
+until, job = time.monotonic() + 1, pool.submit(lambda: items.put(post("quick/a")))
+while not job.done() and time.monotonic() < until:
+    time.sleep(0.05)
+print(job.done(), post("set"), taken.exception())
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="clocks run on, and nothing ties one worker's timer to another's call")
+def test_neither_a_deadline_for_a_read_nor_another_workers_timer_counts_it(scripts):
+    outcome, _ = run(scripts, UNHELD)
+    assert outcome.code == PARKED or outcome.stdout == "True answered None\n"

@@ -8,6 +8,7 @@ from support.providers import CALL, Provider
 
 from lookahead.core.messages import Arrived, Failure, Head, Need, Park, Part, Plan, Request
 from lookahead.dialects.endings import is_complaint
+from lookahead.gateway.couriers import Courier
 from lookahead.local import guess_log
 from lookahead.quota.limit import Limit
 
@@ -122,6 +123,19 @@ def test_a_side_effect_does_not_time_out_behind_guesses(limit, guesses, work, ow
 
     provider = Queue(work=work, own=own)
     assert (play(scenario, provider, limit=limit), provider.log.count("order")) == (expected, 1)
+
+
+@pytest.mark.parametrize(("missed", "expected"), [((), "read_timeout"), ((7, 8, 9), 200)])
+def test_a_request_does_not_time_out_while_its_gateway_is_cut_off_from_the_runner(missed, expected):
+    async def scenario(fleet):
+        (run := Run(fleet, "run")).script.session.courier = link = Courier("link", print)
+        got = asyncio.create_task(outcome(run, "order"))
+        for beat in range(20):
+            beat in missed or link.note_word()
+            await asyncio.sleep(0.5)
+        return await got
+
+    assert play(scenario, Queue(work=0, own=5.5)) == expected
 
 
 class Cutting(Provider):

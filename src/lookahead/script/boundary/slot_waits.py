@@ -1,12 +1,16 @@
 """Keeps a call's wait for a slot, a rate or a provider's pause off the timers that may be timing that call.
 
-A timer covers the calls of the strand that set it, and of the strands which that one has started. It stands still
-while any of those waits. One of them may itself be stuck at its server, with the very slot that the others want. So a
+A timer covers the calls of the strand that set it, and of the strands which that one has started. It is owed the most
+that any chain of those, one after another, has waited. To stop it while any call waits would never end a script that
+keeps more calls going than it has slots, for a set time.
+
+One of the calls may itself be stuck at its server, with the very slot that the others want. So a
 timer goes off all the same once a call that it covers has been at its server for as long as plain Python would allow.
 """
 
 from __future__ import annotations
 
+from _heapq import heappop, heappush
 from itertools import count
 from math import inf
 from time import monotonic
@@ -82,9 +86,18 @@ def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Ti
     timed = [call for call in awaited if call.ended == inf] or [call for call in calls if call.ended == inf]
     if any(now - call.left >= seconds + max(0.0, since - call.needed) for call in timed):
         return 0.0
-    lost, counted_to = 0.0, -inf
-    for began, ended in sorted((call.needed, min(call.left, call.ended, now)) for call in calls if call.ended >= since):
-        if ended - began > LEAST_DELAY and ended > counted_to:
-            lost, counted_to = lost + ended - max(began, counted_to), ended
+    lost = _longest_chain([call for call in calls if call.ended >= since], now)
     owed = since + seconds + lost - now
     return max(min(owed, seconds), LEAST_DELAY) if lost and owed > 0 else 0.0
+
+
+def _longest_chain(calls: list[Times], now: float) -> float:
+    ends: list[tuple[float, float]] = []  # When each chain ends, and how long it has waited.
+    before = longest = 0.0
+    for call in sorted(calls, key=lambda call: call.needed):
+        while ends and ends[0][0] <= call.needed + LEAST_DELAY:  # The gateway's times come a little late.
+            before = max(before, heappop(ends)[1])
+        if (waited := min(call.left, call.ended, now) - call.needed) > LEAST_DELAY:
+            heappush(ends, (call.ended, before + waited))
+            longest = max(longest, before + waited)
+    return longest

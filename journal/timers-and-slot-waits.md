@@ -1,0 +1,19 @@
+# Timers and waits for a slot
+
+A stall holds every timer and starts it again. That rule cannot serve a full quota, which is no fault and may last for a whole run.
+`script/boundary/slot_waits.py` has the rule that was built. The first four rows were ruled out by reasoning.
+
+| Option | Fault |
+|---|---|
+| Hold all timers while any call waits | A stuck call with the only slot is never timed out, so the script hangs. Heartbeats stop too. |
+| Hold only the timer of the strand that makes the call | It misses `future.result(timeout)`, and `wait_for` on Python 3.11. |
+| Park if a timer goes off during a wait | Every progress loop parks. |
+| Park after any clock reading during a wait | So does every script that polls or logs the time under a full quota. |
+| Stop a timer while any call of its offspring waits | Built, and replaced. Workers that loop until a timer stops them always have a call waiting, so they would never end. |
+| Give it the longest sum of waits along calls that follow one another | Chosen. No cause can have been delayed by more, and each call in the chain uses up some of the timer. |
+
+A timer goes off regardless once a call that it covers has been at its server for its whole length. For a future or a thread, only that one's calls
+decide, if it has any. For a queue or an event nothing says which call is meant, so a long call can still let a timer go off for one that waits.
+
+A deadline by the clock cannot be held. `overdue.py` parks a second try after a wait for a slot only if it equals the first, since a main
+thread that calls a model beside a pool has the same shape as a retry with other arguments. A read that is late by the clock stays a known issue.
