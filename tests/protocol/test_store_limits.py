@@ -5,6 +5,7 @@ import asyncio
 from support.stand_in_runner import JOB
 from support.stores import joined
 
+from lookahead.store.base import Batch, Kind, Row
 from lookahead.store.primary import Lane, new_pool
 
 
@@ -29,6 +30,7 @@ async def test_a_line_is_counted_only_until_it_is_known_to_be_longer_than_the_ru
     async with joined(replicas.conninfo(database)) as store:
         for number, submitter in enumerate(["going"] * 2 + ["long"] * 9 + ["short"] * 2):
             await store.queue.submit(f"run{number}", JOB._replace(submitter=submitter), {}, take=submitter == "going")
+        await store.write([Batch("run0", 1, [Row(Kind.TRAIL, "", 0, b"start")])])
         await store.queue.release([("run0", 1)])
         for enough, longest in (3, 4), (None, 9):
             counts = {line.submitter: line[3:6] for line in await store.queue.lines(enough)}

@@ -206,7 +206,8 @@ class Host:
 
     def _room_to_claim(self) -> int:
         """Return how many runs to claim. A gateway that is too busy still takes one of a team that has few going."""
-        room = self._room(_CLAIM_PAGE)
+        part = -(-self._fleet.room(_CLAIM_PAGE * self._gateways) // self._gateways)  # The others see the same room.
+        room = min(self._room(_CLAIM_PAGE), part)
         if room <= 0 and self.tenancy.is_shared and not self.draining:
             return self._fleet.room(self._unplaced + 1) - self._unplaced
         return room

@@ -19,6 +19,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import random
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -37,6 +38,13 @@ Execute = Callable[[str, Any], Awaitable[Rows]]
 
 DAMAGE_LOCK = 0x6C6F6F6B
 """A session that has met a damaged page holds this advisory lock. A store node that sees it has its disk mended."""
+
+UNLOCK_AT_ONCE = "set_config('synchronous_commit', 'off', true)"
+"""The last expression of a statement that takes a lock which all gateways share, as `pg_notify` does.
+
+A commit keeps its locks while it waits for a replica, so the gateways would wait one after another. This one does not
+wait, and the barrier that has to follow it holds no lock.
+"""
 
 # With each of these settings, PostgreSQL reports a commit that a failover or a power cut can lose.
 _UNSAFE = {
@@ -57,8 +65,10 @@ _MENDING_SECONDS = 0.5
 _REPORT_SECONDS = 2.5  # A store node looks for reports of damage more often than this.
 _PASSING = (psycopg.OperationalError, psycopg.InternalError, psycopg.InterfaceError)
 _PROBE_SECONDS = 3.0
-_LOOK_SECONDS = 30.0
+_LOOK_SECONDS = _USUAL_SECONDS = 30.0
 _RETRY_SECONDS = 0.2
+_STATEMENT_SHARE = 2 / 3  # Of a lane's usual patience, after which the server ends the statement.
+_GROWTH = 4  # Of the patience, each time that it has run out.
 _COMPLAIN_SECONDS = 5.0
 
 
@@ -265,9 +275,12 @@ class Primary:
 class Lane:
     """One kind of work, which uses at most `width` of its pool's connections at once."""
 
-    def __init__(self, primary: Primary, width: int = 1, seconds: float = 30.0, pool: Pool | None = None) -> None:
+    def __init__(
+        self, primary: Primary, width: int = 1, seconds: float = _USUAL_SECONDS, pool: Pool | None = None
+    ) -> None:
         self._primary, self._seconds, self._turns = primary, seconds, asyncio.Semaphore(width)
         self._free = pool or primary.for_the_rest
+        self._is_bulky = seconds >= _USUAL_SECONDS  # Otherwise, as for a heartbeat, a late answer is of no use.
 
     async def run(self, statement: str, values: Any = (), *, barrier: bool = True) -> Rows:
         """Waits out any failure of the store. The statement may be run more than once.
@@ -302,21 +315,27 @@ class Lane:
     async def _run(
         self, link: _Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
     ) -> Rows:
-        delay = 0.0
+        delay, seconds = 0.0, self._seconds
         try:
             while True:
+                began = float("inf")
                 try:
                     link = link or await self._primary.connect()
                     if is_abandoned():
                         return []
+                    if seconds > self._seconds:
+                        await link.execute("SET statement_timeout = 0", None, self._seconds)
+                    began = time.monotonic()
                     try:
-                        rows = await link.execute(statement, values, self._seconds)
+                        rows = await link.execute(statement, values, seconds)
                     except _DAMAGE:
                         await link.report_damage(self._seconds)
                         raise
                     if barrier:
-                        await link.barrier(self._seconds)
-                    await link.confirm(self._seconds)
+                        await link.barrier(seconds)
+                    await link.confirm(seconds)
+                    if seconds > self._seconds:
+                        await link.execute(_CONFIGURE, None, self._seconds)
                     return rows
                 except _PASSING as error:
                     if isinstance(error, (psycopg.errors.ProgramLimitExceeded, *_DAMAGE)):  # A new link is no help.
@@ -325,6 +344,9 @@ class Lane:
                         raise asyncio.CancelledError from error
                     link, broken = None, link
                     await self._primary.give_up(broken, error)
+                    if self._is_bulky and time.monotonic() - began >= _STATEMENT_SHARE * seconds:
+                        # The disk may be only slow, and work that is cut and sent again would keep it full.
+                        delay, seconds = random.uniform(0, self._seconds / _GROWTH), seconds * _GROWTH
                     await asyncio.sleep(delay)
                     delay = _RETRY_SECONDS
         finally:

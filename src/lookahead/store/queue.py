@@ -27,7 +27,7 @@ from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.lines import read_lines
 from lookahead.store.postgres import TURN
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
 from lookahead.store.search import words_of
 from lookahead.store.teams import is_of
 from lookahead.store.turns import Line, Turns, place
@@ -319,9 +319,12 @@ class Queue:
         return {claim.run for claim in claims if now.get(claim.run) == claim.epoch + 1}
 
     async def release(self, attempts: Sequence[tuple[str, int]]) -> None:
+        """Queue these runs again. One whose script has not begun goes back to its own place."""
         await self._lane.run(
             f"""
-            UPDATE runs SET state = 'queued' FROM unnest(%(runs)b::text[], %(epochs)b::int[]) c (run, at)
+            UPDATE runs SET state = 'queued',
+                admitted = (SELECT true FROM records r WHERE r.run = id AND kind = {Kind.TRAIL} LIMIT 1) NOTNULL
+            FROM unnest(%(runs)b::text[], %(epochs)b::int[]) c (run, at)
             WHERE id = c.run AND epoch = c.at AND state = 'running' AND {_LOCKED_IN_ORDER}
             """,
             {"runs": [run for run, _ in attempts], "epochs": [epoch for _, epoch in attempts]},
@@ -358,7 +361,7 @@ class Queue:
     async def cancel(self, run: str, turn: str | None = None) -> None:
         await self._lane.run(
             f"{_CANCEL} WHERE id = %(run)s AND state = ANY (%(states)s) AND {_IN_TURN} "
-            "RETURNING pg_notify('lookahead', 'runs')",
+            f"RETURNING pg_notify('lookahead', 'runs'), {UNLOCK_AT_ONCE}",
             {"run": run, "states": _STOPPABLE, "turn": turn},
         )
 
@@ -385,11 +388,11 @@ class Queue:
                         AND coalesce(opened, submitted)
                             NOT BETWEEN coalesce(to_timestamp(%s), 'infinity') + '1 microsecond' AND clock_timestamp()
                     ORDER BY id FOR NO KEY UPDATE
-                )) RETURNING id, pg_notify('lookahead', 'runs')
+                )) RETURNING id, pg_notify('lookahead', 'runs'), {UNLOCK_AT_ONCE}
                 """,
                 [chosen[start : start + _CANCEL_PAGE], states, asked],
             )
-        return [run for run, _ in cancelled]
+        return [run for run, *_ in cancelled]
 
     async def matching(
         self, states: list[str], submitter: str | None, script: str | None, team: str | None

@@ -9,7 +9,7 @@ from typing import Any
 from psycopg.types.json import Jsonb
 
 from lookahead.core.budgets import GROUPS, Balance, Budget
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
 
 FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
@@ -24,7 +24,7 @@ class Usage:
         """Add to the usage, and replace this gateway's grants. It counts once, however often the statement is sent."""
         self._reported += 1
         values = [self._boot, self._reported, Jsonb(used), Jsonb(bids)]
-        await self._reports.run("SELECT report_usage(%s, %s::bigint, %s, %s)", values, barrier=False)
+        await self._reports.run(f"SELECT report_usage(%s, %s::bigint, %s, %s), {UNLOCK_AT_ONCE}", values)
 
     async def balances(self) -> list[tuple[Balance, float]]:
         """Return each team's balance, and this gateway's grant of its budget."""
