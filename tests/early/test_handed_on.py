@@ -314,3 +314,26 @@ def test_a_tool_that_is_given_a_map_of_another_keeps_its_mark(scripts):
         summarise(map(ask, "ab"))
     """)
     assert scripts.ahead(script).stdout == "2 False\n"
+
+
+def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
+    world.answer = lambda request: request.path == "/page" and wait_until(lambda: world.sent("/act")) and None
+    printed = world.run("""
+        import httpx
+        from lookahead.core import marks
+
+        @tool(prefetch=True)
+        async def plan(client):
+            beside = asyncio.create_task(client.post(URL + "/act"))
+            await asyncio.wait_for(asyncio.gather(client.post(URL + "/page")), 200)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(client.post(URL + "/page"))
+            return beside
+
+        async def main():
+            await (await plan(httpx.AsyncClient(trust_env=False)))
+
+        ask("first"), asyncio.run(main())
+        print(marks.runtime.journal.ledger.writes)
+    """)
+    assert printed == "1\n"

@@ -1,13 +1,17 @@
 """An unused guess leaves nothing at its provider, and no agent is run on a guess."""
 
 import json
+import pickle
 
+import psycopg
 import pytest
 from support.mock_provider import SSE, MockProvider, events
 from support.waiting import wait_until
 
+from lookahead.chaos import database
 from lookahead.core.messages import Request
 from lookahead.dialects import has_side_effects
+from lookahead.shadow.models import postgres
 
 RESPONSES, INTERACTIONS = "/v1/responses", "/v1beta/interactions"
 
@@ -99,3 +103,13 @@ def test_a_provider_that_is_vouched_to_store_nothing_gets_doubtful_guesses(provi
     provider.awaits, vouch = lambda: "doubtful" in provider.prompts(), ["--prefetch", "models harmless=store"]
     outcome = provider.run(f"if ask('first') != '{{}}':\n    ask('doubtful', {RESPONSES!r})\nask('sure')", vouch)
     assert outcome.code == 0 and "doubtful" in provider.stored
+
+
+def test_a_peek_runs_no_function_that_a_view_hides():
+    with database.serving("127.0.0.1") as conninfo, psycopg.connect(conninfo, autocommit=True) as connection:
+        connection.execute("create table jobs as select 1 as n")
+        connection.execute("create view claimed as select pg_try_advisory_lock(n), n from jobs")
+        login = psycopg.conninfo.conninfo_to_dict(conninfo)
+        for name, rows in ("jobs", [(1,)]), ("claimed", None):
+            query = login, psycopg.rows.tuple_row, f"select * from {name} where n = %s", [1]
+            assert pickle.loads(postgres.run_query(postgres.QUERY + pickle.dumps(query))) == rows

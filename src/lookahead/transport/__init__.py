@@ -40,6 +40,7 @@ class Line:
 
     def __init__(self) -> None:
         self.is_given_up = False
+        self.task: object = None  # That of asyncio.
         self.key = ""  # Of its step, once it has one.
         self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.
         self.is_read_ahead = False  # It is the library that waits for more, and not the script.

@@ -20,6 +20,7 @@ from typing import Any
 from lookahead import transport
 from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
+from lookahead.core.tasks import current_task
 from lookahead.process import late_threads, origin
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
@@ -101,7 +102,7 @@ class AsyncAnswer:
         self._deliver: Callable[[Any], None] | None = None  # To the task that is waiting.
         self.line = transport.Line()
         self._loop = loop = _Loop()
-        self.line.await_loop = loop.await_rounds
+        self.line.await_loop, self.line.task = loop.await_rounds, current_task()
         self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)

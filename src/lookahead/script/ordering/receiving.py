@@ -41,7 +41,7 @@ def watch(file: Any) -> Any:
     raw = getattr(getattr(file, "buffer", file), "raw", file)
     if _listeners and type(raw) is FileIO and raw.readable() and _is_channel(raw.fileno()):
         for name in "read", "readall", "readinto":
-            setattr(raw, name, partial(_read_file, getattr(FileIO, name), ref(raw), raw.fileno()))
+            setattr(raw, name, partial(_read_file, name, ref(raw), raw.fileno()))
     return file
 
 
@@ -63,10 +63,10 @@ def _read(plain: Any, source: object, /, *args: Any, **kwargs: Any) -> Any:
     return data
 
 
-def _read_file(plain: Any, file: Callable[[], object], fd: int, /, *args: Any) -> Any:
+def _read_file(name: str, file: Callable[[], object], fd: int, /, *args: Any) -> Any:
     """The collector clears weak references before it runs a destructor, which may still read."""
     try:
-        return _read(plain, file() or FileIO(fd, closefd=False), *args)
+        return _read(getattr(FileIO, name), file() or FileIO(fd, closefd=False), *args)
     except BaseException as error:
         hide_runtime_frames(error)
         raise

@@ -9,7 +9,7 @@ from __future__ import annotations
 import pickle
 import sys
 from collections.abc import Iterator
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 from itertools import islice
 from typing import Any
 
@@ -27,6 +27,9 @@ from lookahead.shadow.worlds import deps_of, is_known, settle
 QUERY = b"query"
 """The start of a packed query, which tells it from the packed call of a function."""
 _READ_ONLY = "-c default_transaction_read_only=on -c statement_timeout=2000 -c lock_timeout=100"
+_HIDES_CODE = """select 1 from pg_lock_status() join pg_class on oid = relation
+where pid = pg_backend_pid() and (relkind in ('v', 'f') or relrowsecurity)"""
+"""A view, a foreign table or a policy may call any function, such as one that takes a lock."""
 _MOST_ROWS = 1000
 _MOST_AT_ONCE = 4  # Each takes one of the server's connections.
 _UNANSWERED = "unanswered queries"
@@ -37,9 +40,11 @@ def run_query(packed: bytes) -> bytes:
     login, row_factory, sql, values = pickle.loads(packed.removeprefix(QUERY))
     login |= {"options": f"{login.get('options', '')} {_READ_ONLY}"}
     try:
-        connection = sys.modules["psycopg"].connect(**login, row_factory=row_factory)
-        rows = connection.execute(sql, values).fetchmany(_MOST_ROWS + 1)
-        connection.close()
+        with closing(sys.modules["psycopg"].connect(**login)) as connection:
+            connection.execute(f"explain {sql}", values, prepare=True)  # It runs nothing, but locks what it would read.
+            if connection.execute(_HIDES_CODE).fetchone():
+                return pickle.dumps(None)
+            rows = connection.cursor(row_factory=row_factory).execute(sql, values).fetchmany(_MOST_ROWS + 1)
         return pickle.dumps(rows if len(rows) <= _MOST_ROWS else None)
     except Exception:
         return pickle.dumps(None)

@@ -14,7 +14,7 @@ from lookahead.shadow.source import Position, span
 _PASSING_ON = frozenset({"create_task", "ensure_future", "gather", "wait_for"})
 _RUNS_LOOP = "run_until_complete"
 _MAYBE = ast.IfExp | ast.BoolOp | ast.Lambda | ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
-_LEAVING = ast.Return | ast.Raise | ast.Break | ast.Continue | ast.Yield
+_LEAVING = ast.Return | ast.Raise | ast.Break | ast.Continue | ast.Yield | ast.Await | ast.AsyncFor | ast.AsyncWith
 
 
 def awaited_calls(function: ast.AST) -> set[Position]:
@@ -38,12 +38,12 @@ def returned_calls(function: ast.AST) -> set[Position]:
 
 
 def _is_awaited_in(name: str, block: list[ast.stmt]) -> bool:
-    """Whether every path through the block awaits this variable, before anything else is done with it."""
+    """Whether every path through the block awaits this variable, and awaits nothing else first."""
     for node in block:
         if isinstance(node, ast.Expr | ast.Assign | ast.AnnAssign | ast.AugAssign | ast.Return):
             if any(getattr(part, "id", None) == name for part in _surely_awaited(node)):
                 return True
-        elif isinstance(node, ast.With | ast.AsyncWith | ast.Try) and _is_awaited_in(name, node.body[:1]):
+        elif isinstance(node, ast.With | ast.Try) and _is_awaited_in(name, node.body[:1]):
             return True
         if any(isinstance(part, _LEAVING) or getattr(part, "id", None) == name for part in ast.walk(node)):
             break
