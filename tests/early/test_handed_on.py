@@ -187,14 +187,14 @@ def test_a_package_that_sends_from_c_as_it_is_imported_does_so_once(world, scrip
         and wait_until(lambda: not world.is_ahead or any(one.body == f"after {request.body}" for one in world.log))
         and None
     )
-    world.same(f"""
+    source = f"""
         sys.path.append({str(library)!r})
-        ask("first")
-        for _ in range(2):
+        for _ in range(3):
             now = f"at {{time.time()}}"
             ask(now), ask(f"after {{now}}")
         import acme
-    """)
+    """
+    world.same(source, held=False)
 
 
 LANES = {

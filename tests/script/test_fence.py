@@ -253,3 +253,44 @@ def test_system_v_memory_is_not_changed_again(attempts):
         assert "shared memory" in attempts.park()
     finally:
         libc.shmctl(block, 0, None)
+
+
+def test_a_connection_that_a_replayed_async_tool_opens_is_fenced(run):
+    source = """
+    import asyncio
+
+    @tool(prefetch=True)
+    async def connect():
+        return socket.create_connection(("127.0.0.1", PORT))
+
+    link = asyncio.run(connect())
+    link.sendall(b"sent\\n"), link.recv(99), stop()
+    """
+    assert (run(source, crash="").code, run().code, run.heard) == (-9, 75, ["sent"])
+
+
+def test_a_connection_that_a_package_opens_as_it_is_imported_is_fenced(run):
+    package = "import os, socket\nlink = socket.create_connection(('127.0.0.1', int(os.environ['PORT'])))"
+    folder = run.attempts.scripts.write(package, "site-packages/bus.py").parent
+    source = f"""
+    sys.path.append({str(folder)!r})
+    import importlib, bus
+    bus.link.sendall(b"sent\\n"), bus.link.recv(99), stop()
+    """
+    assert (run(source, crash="").code, run().code, run.heard) == (-9, 75, ["sent"])
+
+
+@pytest.mark.parametrize(("row", "code"), [("'same'", 0), ("os.environ.get('CRASH')", 75)])
+def test_a_generator_that_reads_again_must_yield_the_same(run, row, code):
+    source = f"""
+    links = []
+
+    @tool(prefetch=True)
+    def inbox():
+        links.append(socket.create_connection(("127.0.0.1", PORT)))
+        yield {row}
+
+    rows = list(inbox())
+    stop()
+    """
+    assert (run(source, crash="").code, run().code) == (-9, code)

@@ -38,10 +38,10 @@ print(codes)
 
 def test_a_thread_that_leaves_goes_behind_those_that_wait():
     turns, order = Turns(1), []
-    assert turns.take(None) and not turns.take(0)
-    (waiter := threading.Thread(target=lambda: (turns.take(None), order.append("waiter"), turns.release()))).start()
+    assert turns.take([None]) and not turns.take([0])
+    (waiter := threading.Thread(target=lambda: (turns.take([None]), order.append("waiter"), turns.release()))).start()
     wait_until(lambda: turns._waiting)
-    turns.release(), turns.take(None), order.append("leaver"), waiter.join()
+    turns.release(), turns.take([None]), order.append("leaver"), waiter.join()
     assert order == ["waiter", "leaver"]
 
 
@@ -51,3 +51,38 @@ def test_replay_holds_no_turn_that_an_earlier_call_needs(scripts, client):
     first = scripts.ahead(script, options=options)
     again = scripts.ahead(script, options=options, run=first.run, cwd=first.cwd)
     assert (first.stdout, again.code, again.stdout) == ("[(0, 200), (1, 200)]\n", 0, first.stdout)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_pools_timeout_leaves_out_the_time_that_others_wait_for_a_slot(scripts, is_async):
+    script = scripts.write(f"""
+        import asyncio, httpx, os, threading, time
+        from concurrent.futures import ThreadPoolExecutor
+        from lookahead import tool
+        from lookahead.transport import places
+
+        has_slot, has_timed_out, delay = threading.Event(), threading.Event(), places.Watch.delay
+        seconds = iter(range(1, 200))
+        # Each timeout is drawn out until the gateway has told of a wait, and then for good.
+        places.Watch.delay = lambda watch: (has_timed_out.set() or 600) if delay(watch) else next(seconds)
+
+        @tool(prefetch=True, quota="model")
+        def hold_the_slot():
+            time.sleep(0.001), has_slot.set(), has_timed_out.wait()
+
+        settings = dict(limits=httpx.Limits(max_connections=1), timeout=httpx.Timeout(None, pool=0.2))
+        url, body = os.environ["OPENAI_BASE_URL"] + "/chat/completions", dict(messages=[dict(role="user", content="a")])
+
+        async def ask_twice(client):
+            return await asyncio.gather(*(client.post(url, json=body) for _ in range(2)))
+
+        threading.Thread(target=hold_the_slot, daemon=True).start(), has_slot.wait()
+        if {is_async}:
+            replies = asyncio.run(ask_twice(httpx.AsyncClient(**settings)))
+        else:
+            client = httpx.Client(**settings)
+            replies = ThreadPoolExecutor().map(lambda _: client.post(url, json=body), range(2))
+        print([reply.status_code for reply in replies])
+    """)
+    outcome = scripts.ahead(script, options=["--sequential", "--prefetch", "models", "--quota", "model=1"])
+    assert outcome.stdout == "[200, 200]\n", outcome.stderr

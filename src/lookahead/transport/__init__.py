@@ -60,6 +60,8 @@ def trios_deadline() -> float:
 
 
 line: ContextVar[Line | None] = ContextVar("lookahead.line", default=None)
+keyless: ContextVar[Line | None] = ContextVar("lookahead.keyless", default=None)
+"""It is given the key of the next exchange, for a pool that wants to know whose turn that is."""
 
 _HOOKS = {
     "socket": "stack",

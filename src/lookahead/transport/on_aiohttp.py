@@ -11,7 +11,7 @@ from typing import Any
 
 from lookahead.core import marks
 from lookahead.core.messages import UNSENT, Failure, Headers, Request
-from lookahead.transport import aiohttp_chunks, aiohttp_total, bridge, clients, failures, framing, http1, stack
+from lookahead.transport import aiohttp_chunks, aiohttp_total, bridge, clients, failures, framing, http1, places, stack
 from lookahead.transport.answer import UNREAD, Failed, Upload, own_transport
 from lookahead.transport.tap import Tap
 from lookahead.transport.trust import trust_of
@@ -122,7 +122,7 @@ class _Wire(asyncio.Transport):
         self._closing = self._is_answered = False
         self._reading, self._wrote = asyncio.Event(), asyncio.Event()
         self._reading.set()
-        self._place = aiohttp_total.Place(connector)
+        self._place = places.Place(connector)
         if watch := aiohttp_total.watch_of(req):
             watch.own.append(self._place)
 

@@ -224,6 +224,7 @@ class _Call:
         if self._answer:
             self._answer.close()
         if held:
+            self._place.leave()
             held.release()
 
     def _take_turn(self, client: clients.Client) -> None:
@@ -232,10 +233,11 @@ class _Call:
             return
         made = client.turns or turns.Turns(self._pool._max_connections)
         client.turns = client.turns or made  # Another thread may have been quicker.
-        timeout = self._request.extensions.get("timeout", {}).get("pool")
-        if (is_taken := turns.on_record(functools.partial(client.turns.take, timeout))) is False:
+        timeouts = turns.timeouts(client, self._request.extensions.get("timeout", {}).get("pool"))
+        if (is_taken := turns.on_record(functools.partial(client.turns.take, timeouts))) is False:
             raise self._core.PoolTimeout()
-        self._turns = is_taken and client.turns
+        if is_taken:
+            self._turns, self._place = client.turns, turns.place_at(client)
 
     def _respond(self, described: Request) -> Any:
         for attempt in attempts(self._pool, described):

@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from typing import Any
 
 from lookahead.core.messages import UNSENT, Head, Request
-from lookahead.transport import clients, failures, framing, on_httpcore, stack
+from lookahead.transport import clients, failures, framing, on_httpcore, stack, turns
 from lookahead.transport.answer import Failed, Upload, own_transport
 
 
@@ -114,20 +114,22 @@ class _Call:
             raise
 
     async def aclose(self) -> None:
-        turns, self._turns = self._turns, None
+        held, self._turns = self._turns, None
         if self._answer:
             self._answer.close()
-        if turns:
-            turns.release()
+        if held:
+            self._place.leave()
+            held.release()
 
     async def _take_turn(self, client: clients.Client) -> None:
         import anyio
 
         client.turns = client.turns or anyio.Semaphore(self._pool._max_connections)
-        with anyio.move_on_after(self._request.extensions.get("timeout", {}).get("pool")):
-            await client.turns.acquire()
-            self._turns = client.turns
-            return
+        for timeout in turns.timeouts(client, self._request.extensions.get("timeout", {}).get("pool")):
+            with anyio.move_on_after(timeout):
+                await client.turns.acquire()
+                self._turns, self._place = client.turns, turns.place_at(client)
+                return
         raise self._core.PoolTimeout()
 
     async def _respond(self, described: Request) -> Any:

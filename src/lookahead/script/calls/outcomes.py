@@ -48,6 +48,8 @@ class Outcomes:
     def __init__(self, roots: tuple[Any, ...], habits: Habits, folder: str) -> None:
         """`roots` are the function and its arguments. `folder` is the run's, if it differs between attempts."""
         self.senders: set[str] = set()  # The packages through which it has sent something unrecorded.
+        self.has_strayed = False  # In this attempt, even if it is being replayed.
+        self._yields = 0  # A digest of what it has yielded since then.
         self.lost = ""  # Why it cannot be skipped.
         self._roots, self._habits, self._folder = roots, habits, folder
         self._legs: list[Leg] = []
@@ -98,6 +100,7 @@ class Outcomes:
 
     def keep_leg(self, how: int, value: Any, is_closed: bool) -> None:
         """Save a leg of a body that is to be skipped."""
+        self._note_yield(how, value)
         try:
             if self._has_yielded:
                 raise Unsaveable("had yielded before it did so")
@@ -143,7 +146,7 @@ class Outcomes:
         if self._witness:
             self._witness.close()
             budget, added = self._witness.budget, self._witness.added()
-        return End(step, LOST, (), note, self._result(how, value), budget, added, arguments)
+        return End(step, LOST, (), note, self._result(how, value) ^ self._yields, budget, added, arguments)
 
     def end_rerun(self, step: int, how: int, value: Any, is_alone: bool, has_exchanged: bool, is_read: bool) -> End:
         """`is_alone`: no other thread or task can have changed its data meanwhile."""
@@ -167,7 +170,9 @@ class Outcomes:
             seen.close()
         if how != YIELDED and seen and seen.added() != end.added:
             raise Differs("it left other values in the script's data")
-        if how != YIELDED and end.result and end.result != self._result(how, value):
+        if end.plan == LOST:
+            self._note_yield(how, value)
+        if how != YIELDED and end.result and end.result != self._result(how, value) ^ self._yields:
             raise Differs("it gave another result")
         if end.plan != RERUN or place >= len(end.legs):
             return value
@@ -218,6 +223,10 @@ class Outcomes:
     def _content(self, value: Any) -> list[Any]:
         leaves = Look([value], 10 * LARGE, follows_code=False).leaves
         return [leaf if leaf == leaf else None for leaf in leaves]  # NaN is unequal to itself.
+
+    def _note_yield(self, how: int, value: Any) -> None:
+        if how == YIELDED and self.has_strayed:
+            self._yields = witness.of_content([self._yields, value], SMALL, self._folder)
 
     def _result(self, how: int, value: Any) -> int:
         if how == RAISED:

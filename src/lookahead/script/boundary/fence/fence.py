@@ -74,6 +74,7 @@ class Fence:
         self._sockets = Sockets()
         self.know = self._sockets.know
         self._kept = Kept(self._sending_on_kept, lambda: steps.scope.get().body)
+        self.connecting_in_chore = self._kept.opening_in_chore
         self._collectors: list[object] = []
         self._noted: set[str] = set()
         self._looked = monotonic()
