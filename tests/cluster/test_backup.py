@@ -60,7 +60,7 @@ def test_a_file_that_is_damaged_or_not_this_clusters_changes_nothing(replicas, t
     backup(config._replace(secret="another cluster's"), file)
     wrong = [file.read_bytes(), dump(replicas, shop), whole[:-1], whole[:-83], b"", released[:-200]]
     wrong.append(dump(replicas, store, "--schema=lookahead", "--exclude-table-data=lookahead.records"))
-    for place in range(0, len(whole), len(whole) // 40):
+    for place in *range(0, len(whole), len(whole) // 40), len(whole) - 2:
         wrong.append(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
     replicas.sql("DELETE FROM records WHERE run = 'exited'", store)
     before = sorted(replicas.sql("SELECT * FROM records", store))

@@ -20,6 +20,7 @@ from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.core.sealing import Seal
 from lookahead.gateway.bundles import Bundles
+from lookahead.gateway.node import Gateway
 from lookahead.store import compactor, folders, memory
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
@@ -295,3 +296,14 @@ async def test_a_gateway_that_sees_the_store_go_back_waits_for_what_the_others_k
             await (first := memory.Memory(store, str(tmp_path), f"first/{life}", ["first", "second"])).begin()
         with pytest.raises(UsageError, match="second may know"):
             await first.await_others()
+
+
+async def test_a_gateway_that_has_missed_a_rotation_does_not_join(new_config):
+    old = new_config("live")
+    new, stale = Gateway(layout.stage_secret(old), "gateway1"), Gateway(old, "gateway2")
+    try:
+        await new._join()
+        with pytest.raises(UsageError, match="has been rotated"):
+            await stale._join()
+    finally:
+        await asyncio.gather(new._close(), stale._close())

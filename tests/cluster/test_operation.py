@@ -210,11 +210,11 @@ def test_a_taken_port_fails_up_with_its_cause_and_leaves_nothing(tmp_path):
 
 
 def test_a_restart_that_runs_out_of_time_moves_a_script_between_its_commands(start_cluster, scripts, tmp_path):
-    cluster, log, end = start_cluster("--gateways=1", "--runners=1"), tmp_path / "log", tmp_path / "end"
-    command = f"echo debit >> {log}; sleep 0.5; echo credit >> {log}; test -e {end}"
+    cluster, end = start_cluster("--gateways=1", "--runners=1"), tmp_path / "end"
+    command = f"echo began; sleep 0.5; test -e {end}"
     run = (client := Client(cluster.config)).submit(scripts.write(f"import os\nwhile os.system({command!r}): pass"))
-    wait_until(log.exists)
+    wait_until(lambda: client.logs(run)[0])
     cluster.command("add-runners")
     cluster.command("restart", "runner1", "--timeout=0")
     end.touch()
-    assert client.wait(run).code == 0 and log.read_text().count("debit") == log.read_text().count("credit")
+    assert client.wait(run).code == 0  # A command that was cut short would have parked it.

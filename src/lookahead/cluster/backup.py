@@ -456,6 +456,8 @@ def _check_trailer(config: Config, path: Path, file: FileIO) -> None:
     trailer = file.readall()
     if trailer[:32] != _digest(file, length):
         raise _not_whole(path, "its checksum is wrong")
+    if trailer.endswith(_MARK_WITH_OBJECTS) != backup_objects.are_in(file, length):  # The checksum does not cover that.
+        raise _not_whole(path, "its last line is damaged")
     if trailer[32:64] not in config.data_keys("backup check"):
         raise UsageError(
             f"{path} was taken under another secret, so nothing was changed: use the cluster.toml that belongs to it"

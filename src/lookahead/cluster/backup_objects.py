@@ -105,11 +105,20 @@ async def hold_volumes(config: Config, conninfo: str) -> None:
             await holds.declare(bucket, identity, await bucket.volumes(), config.keep_runs_seconds)
 
 
+def are_in(file: FileIO, end: int) -> bool:
+    """Tell whether the part of a file before `end` closes with objects. A dump closes with no offset into itself."""
+    return end > _OFFSET_BYTES and 0 < _start(file, end - _OFFSET_BYTES) < end
+
+
+def _start(file: FileIO, end: int) -> int:
+    return int.from_bytes(os.pread(file.fileno(), _OFFSET_BYTES, end))
+
+
 async def put_back(config: Config, file: FileIO, end: int) -> None:
     """Write a backup's objects to the bucket, and read them back. This part of the file stops at the offset `end`."""
     bucket, end = _bucket(config, "the backup"), end - _OFFSET_BYTES
     pairs = msgpack.Unpacker(max_buffer_size=0)
-    for offset in range(int.from_bytes(os.pread(file.fileno(), _OFFSET_BYTES, end)), end, _READ_BYTES):
+    for offset in range(_start(file, end), end, _READ_BYTES):
         pairs.feed(os.pread(file.fileno(), min(_READ_BYTES, end - offset), offset))
         await put_and_check(bucket, dict(pairs))
 

@@ -31,7 +31,7 @@ from lookahead.process import proc
 START_SECONDS = 180.0
 DRAIN_SECONDS = 10.0
 _REPORT_SECONDS = (3.0, 30.0)  # The first word of what holds up a stop, and the time between later ones.
-_HANDOVER_SECONDS = 90.0  # A trial replay may take a minute, and the script then has to reach its next step.
+_HANDOVER_SECONDS = (30.0, 90.0)  # The least and the most. A trial replay may take a minute.
 _POLL = 0.05
 _BLOCKED_SECONDS = 3.0
 _ARCHIVE_SECONDS = 60.0  # Its first copy may take hours, or its disk be full. The cluster works without it.
@@ -337,7 +337,8 @@ def _ask_to_drain(config: Config, nodes: Sequence[Node], is_urgent: bool = False
 def _retire(config: Config, nodes: Sequence[Node], seconds: float, report: Report) -> None:
     """Stop nodes. After `seconds` a runner is not killed at once, but moves its scripts between their steps."""
     if runners := [node for node in nodes if node.role == "runner"]:
-        _stop(config, runners, seconds + _HANDOVER_SECONDS, report, move_after=seconds)
+        least, most = _HANDOVER_SECONDS
+        _stop(config, runners, seconds + min(least + seconds, most), report, move_after=seconds)
     _stop(config, [node for node in nodes if node not in runners], seconds, report)
 
 
