@@ -475,3 +475,12 @@ def test_a_resume_keeps_no_read_that_the_script_had_not_reached(world, quota):
         print(ask(tool(prefetch=True, quota={quota!r}, reads='notes.txt')(http)('/state')))
     """
     assert world.run(source, crashes=True, options=["--run-id", "r"]) == "<answered>\n"
+
+
+def test_a_pipe_whose_reads_are_watched_lives_as_long_as_under_python(world):
+    source = """
+        r, w = os.pipe()
+        os.write(w, b"word"), ask("first")
+        print(open(r, "rb", 0).read(4), os.path.exists(f"/dev/fd/{r}"))
+    """
+    assert world.same(source) == "b'word' False\n"

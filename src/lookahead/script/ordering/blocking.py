@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 _STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
     for name in """inputs.readiness inputs.stdin ordering.blocking ordering.receiving patches replay.readings runtime
-    threads.locks threads.races""".split()
+    children.lent_pipes threads.locks threads.races""".split()
 }
 """The modules whose frames may lie between the script's call and the function that waits."""
 _WAIT_FOR_CALLS = frozenset(

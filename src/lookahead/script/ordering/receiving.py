@@ -5,12 +5,11 @@ from __future__ import annotations
 import os
 import posix
 from _io import FileIO
-from _weakref import ref
-from functools import partial
+from functools import wraps
 from stat import S_ISFIFO, S_ISSOCK
 
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.script.patches import wrap
+from lookahead.script.patches import set_method, wrap
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -20,6 +19,7 @@ if TYPE_CHECKING:
 
 _OF_SOCKETS = "accept", "recv", "recv_into", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into"
 _listeners: list[Callable[[], None]] = []
+_channels: set[int] = set()  # Descriptors that have been those of such files.
 
 
 def install(on_read: Callable[[], None]) -> None:
@@ -40,8 +40,9 @@ def watch(file: Any) -> Any:
     """Return a new file, whose reads are now noted if it is a channel."""
     raw = getattr(getattr(file, "buffer", file), "raw", file)
     if _listeners and type(raw) is FileIO and raw.readable() and _is_channel(raw.fileno()):
-        for name in "read", "readall", "readinto":
-            setattr(raw, name, partial(_read_file, name, ref(raw), raw.fileno()))
+        for name in () if _channels else ("read", "readall", "readinto"):
+            _hook_files(name)
+        _channels.add(raw.fileno())
     return file
 
 
@@ -63,10 +64,19 @@ def _read(plain: Any, source: object, /, *args: Any, **kwargs: Any) -> Any:
     return data
 
 
-def _read_file(name: str, file: Callable[[], object], fd: int, /, *args: Any) -> Any:
-    """The collector clears weak references before it runs a destructor, which may still read."""
-    try:
-        return _read(getattr(FileIO, name), file() or FileIO(fd, closefd=False), *args)
-    except BaseException as error:
-        hide_runtime_frames(error)
-        raise
+def _hook_files(name: str) -> None:
+    """A method set on one file would either keep it open for good, or let it close before the read."""
+    plain, channels, descriptor_of = vars(FileIO)[name], _channels, FileIO.fileno
+
+    @wraps(plain)
+    def read(file: FileIO, /, *args: Any) -> Any:
+        try:
+            data = plain(file, *args)
+        except BaseException as error:
+            hide_runtime_frames(error)
+            raise
+        if not file.closed and (fd := descriptor_of(file)) in channels:
+            note(fd)
+        return data
+
+    set_method(FileIO, name, read)
