@@ -161,7 +161,8 @@ def test_a_failure_after_200_is_seen_wherever_the_body_is_cut(kind, body, troubl
     ("kind", "body"),
     [
         (JSON, b'{"usage": {"prompt_tokens": 700, "completion_tokens": 200, "total_tokens": 900}}'),
-        (SSE, b'data: {"input_tokens":600,"cache_creation_input_tokens":100,"output_tokens":1}\n\n'
+        (SSE, b'data: {"message":{"usage":{"input_tokens":600,"cache_creation_input_tokens":100,"output_tokens":1}}}'
+              b'\n\n'
               b'data: {"usage":{"output_tokens":200}}\n\n'),
         (SSE, b'data: {"usageMetadata": {"promptTokenCount": 700, "totalTokenCount": 900}}\r\n\r\n'),
         (JSON, b'{"usage": {"total_input_tokens": 700, "total_output_tokens": 150, "total_thought_tokens": 50}}'),

@@ -101,8 +101,10 @@ def team_cells(team: Mapping[str, Any]) -> tuple[str, ...]:
 def usage_cells(row: Mapping[str, Any], currency: str) -> tuple[str, ...]:
     """Return a table's row for a sum of usage."""
     names = (row[name] or "-" for name in GROUPS if name in row)
-    counts = (f"{row[name]:,}" for name in ("calls", "tokens", "output_tokens", "early_tokens"))
-    cost = f"{'at least ' if row['unpriced_tokens'] else ''}{row['cost']:,.2f} {currency}"
+    about = "about " if row.get("estimated_tokens") else ""
+    tokens = (f"{about * bool(row[name])}{row[name]:,}" for name in ("tokens", "output_tokens", "early_tokens"))
+    counts = f"{row['calls']:,}", *tokens
+    cost = f"{'at least ' if row['unpriced_tokens'] else ''}{about}{row['cost']:,.2f} {currency}"
     return *names, *counts, "" if row["unpriced_tokens"] == row["tokens"] else cost
 
 

@@ -28,6 +28,11 @@ def link_name(disk: str, boot: str, number: int) -> str:
     return f"{disk}/{boot}/{number}"
 
 
+def try_name(link: str, number: int) -> str:
+    """Name a try by its order. No other has that name, and every gateway that goes on with it knows it by that."""
+    return f"{link}/{number}"
+
+
 def disk_of(link: str) -> str:
     return link.split("/")[-3]
 
@@ -119,3 +124,4 @@ class Flying(NamedTuple):
     began_early: bool
     is_needed: bool
     seen: tuple[Part, ...]  # The script may have read these, so the call can have no other answer.
+    name: str = ""  # Its `try_name`.

@@ -87,6 +87,23 @@ def asks_model(request: Request, quota: str | None = None) -> bool:
     return is_model_route(request.url) and has_prompt(request)
 
 
+def runs_model(request: Request, quota: str | None = None) -> bool:
+    """Whether it seems to ask a model, and does not only have its prompt measured, which is free."""
+    path = request.url.partition("?")[0].rstrip("/")
+    return asks_model(request, quota) and not any(path.endswith(each.counters) for each in known())
+
+
+def has_unseen_input(request: Request, quota: str | None) -> bool:
+    """Whether a model will read more than the request holds: a file, an earlier answer, or a hosted tool's results."""
+    if len(looked_up(request, quota)) > 1:
+        return True
+    if not (dialect := dialect_of(request.url)):
+        return False
+    fields = _fields(request.body) or {}
+    is_hosted = any(not (isinstance(tool, dict) and dialect.runs_in_script(tool)) for tool in dialect.tools(fields))
+    return is_hosted or any(fields.get(name) for name in dialect.stateful - {"store", "background"})
+
+
 def looked_up(request: Request, quota: str | None) -> tuple[str, ...]:
     """The URLs whose state its answer may tell. Only what surely asks a model, and names no such state, has none."""
     if not asks_model(request, quota):

@@ -52,5 +52,6 @@ MESSAGES = Dialect(
         f"anthropic-ratelimit-{what}-{{}}" for what in ("requests", "tokens", "input-tokens", "output-tokens")
     ),
     counts_usage=True,
+    counters=("/count_tokens", "/count-tokens:rawPredict"),
 )
 DIALECTS = (MESSAGES,)

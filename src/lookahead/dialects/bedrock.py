@@ -75,6 +75,7 @@ CONVERSE = Dialect(
     media=(b'"bytes"',),
     within="/model/",
     agents=(("/agentAliases/", "/text"), ("/runtimes/", "/invocations")),
+    counters=("/count-tokens",),
 )
 INVOKE = CONVERSE._replace(
     name="Bedrock InvokeModel",

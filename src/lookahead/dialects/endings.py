@@ -7,12 +7,12 @@ it about, as with a limit on tokens or a content filter, so that the server's lo
 
 from __future__ import annotations
 
-import json
 import re
 from typing import Any
 
-from lookahead.dialects.dialect import objects, words
+from lookahead.dialects.dialect import listed, objects, words
 from lookahead.dialects.errors import Cause, cause_of
+from lookahead.dialects.events import parsed
 
 _SUCCESSES = words("""
     stop length tool_calls function_call content_filter eos eos_token stop_sequence model_length complete tool_call
@@ -30,46 +30,59 @@ _MODELS_SLIPS = words("""
 """)
 _OVERLOADS = words("abort insufficient_system_resource server_timeout")  # These also tell guesses to ease off.
 _FINAL_STATUSES = words("completed incomplete requires_action")
-_REASON_FIELDS = b'"finish_r', b'"finishR', b'"stop_r', b'"stopR', b'"done_r', b'"completionR'
-_REASON = re.compile(rb'eason"\s*:\s*"([^"]+)"')  # It begins with plain letters, which makes the search fast.
-_WHY_INCOMPLETE = re.compile(rb'"incomplete_details"\s*:\s*\{\s*"reason"\s*:\s*"([^"]+)"')
+_REASON_FIELDS = words("finish_reason finishReason stop_reason stopReason done_reason completionReason")
+# These hold what the model or its caller wrote. Any other may be a proxy's wrapper, whose failure must not be missed.
+_CONTENTS = words("""
+    annotations args arguments content function_call input json logprobs metadata parsed parts text tool_calls tools
+""")
 _ANSWER_FIELDS = "candidates", "choices", "content", "data", "output"
 _STATUS_FIELDS = "code", "status", "status_code", "statusCode"
 _ERROR_STATUS = re.compile(r"(?i)429|50[0-4]|529|error|fail|over_\w*limit")
 _ERROR_NAME = re.compile(r"(?i)(is_?|has_?)?err(or|no|code|$)")
 _WRAPPERS = "meta", "response", "result"
 _REMARKS = words("code detail details id message msg object reason request_id requestId status status_code type")
-_NO_REASON = re.compile(rb'"(?:finish_reason"\s*:\s*null|done"\s*:\s*false)')
-_LAST_EVENT = re.compile(
-    rb'data: ?\[DONE\]|"(?:message_stop|response\.completed|response\.incomplete|interaction\.completed?)"'
-    rb'|"done"\s*:\s*true|"amazon-bedrock-invocationMetrics"'
+_LAST_EVENTS = words(
+    "[DONE] message_stop response.completed response.incomplete interaction.complete interaction.completed"
 )
 
 
 class Ending:
-    """Give `read` the text of one model answer, in pieces that each end with a whole event."""
+    """Give `read` each event of one model answer."""
 
     def __init__(self, has_status: bool) -> None:
         """`has_status` says that this API states how an answer stands in a field named `status`."""
         self._has_status = has_status
         self._reasons: set[str] = set()
         self._status = ""  # The last that the answer has stated for itself.
-        self._is_like_openai = False
-        self._last = b""
+        self._has_event = self._has_last_event = self._was_unfinished = False
 
-    def read(self, text: bytes, is_stream: bool) -> None:
-        # vLLM gives a `finish_reason`, and beside it the stop word that matched under the name `stop_reason`.
-        self._is_like_openai = self._is_like_openai or b'"finish_reason"' in text
-        for found in _REASON.finditer(text):
-            name = text[max(0, found.start() - 16) : found.start()]
-            if name.endswith(_REASON_FIELDS) and not (self._is_like_openai and name.endswith(b'"stop_r')):
-                self._reasons |= {found[1].decode(errors="replace").lower()} - _NOT_YET
-        if self._has_status:
-            self._reasons.update(reason.decode(errors="replace") for reason in _WHY_INCOMPLETE.findall(text))
-            for event in text.splitlines() if is_stream else [text]:
-                self._status = _status_of(event) or self._status
-        if text.strip():
-            self._last = (self._last[-256:] if is_stream else b"") + text
+    def read(self, event: dict[str, Any]) -> None:
+        todo = [event]
+        for fields in todo:
+            # vLLM gives a `finish_reason`, and beside it the stop word that matched under the name `stop_reason`.
+            for name in ["finish_reason"] if "finish_reason" in fields else _REASON_FIELDS & fields.keys():
+                self._note(fields[name])
+            self._was_unfinished |= fields.get("finish_reason", "") is None
+            for name, value in fields.items():
+                if isinstance(value, (dict, list)) and name not in _CONTENTS:
+                    todo += objects(listed(value))
+        if self._has_status:  # The answer's items, its metadata and a tool's arguments may each have one too.
+            for answer in objects([event, event.get("interaction"), event.get("response")]):
+                self._status = answer["status"] if isinstance(answer.get("status"), str) else self._status
+                for details in objects([answer.get("incomplete_details")]):
+                    self._note(details.get("reason"))
+        self._has_event = True
+        self._was_unfinished |= event.get("done") is False
+        self._has_last_event |= event.get("done") is True or "amazon-bedrock-invocationMetrics" in event
+        self._has_last_event |= str(event.get("type", event.get("event_type"))) in _LAST_EVENTS
+
+    def _note(self, reason: object) -> None:
+        if isinstance(reason, str) and reason and reason.lower() not in _NOT_YET:
+            self._reasons.add(reason.lower())
+
+    @property
+    def is_pending(self) -> bool:
+        return self._status in ("queued", "in_progress")
 
     @property
     def tells_of_overload(self) -> bool:
@@ -98,8 +111,8 @@ class Ending:
             return False
         if is_stream:
             # An item of a stream can be completed before its answer is, so a status alone is no end.
-            return bool(self._reasons or _LAST_EVENT.search(self._last))
-        return self._last.rstrip().endswith((b"}", b"]")) and bool(self._reasons or not _NO_REASON.search(self._last))
+            return bool(self._reasons or self._has_last_event)
+        return self._has_event and bool(self._reasons or not self._was_unfinished)
 
 
 def is_complaint(body: bytes, is_model: bool) -> bool:
@@ -107,7 +120,7 @@ def is_complaint(body: bytes, is_model: bool) -> bool:
 
     `is_model` says that it came from a known route of a model, where an empty answer or a bare remark is an error too.
     """
-    document = _parsed(body)
+    document = parsed(body)
     items = list(objects(document if isinstance(document, list) else [document]))  # A batch has an answer for each.
     if any(map(_reports_error, [*items, *objects([item.get(name) for item in items for name in _WRAPPERS])])):
         return True
@@ -124,21 +137,3 @@ def _reports_error(fields: dict[str, Any]) -> bool:
     if any(value and value != "0" for name, value in fields.items() if _ERROR_NAME.match(name)):
         return True
     return any(_ERROR_STATUS.fullmatch(str(fields[name])) for name in _STATUS_FIELDS if name in fields)
-
-
-def _status_of(event: bytes) -> str:
-    """Return the status of the answer itself. Its items, its metadata and a tool's arguments may each have one too."""
-    fields = _object_in(event.removeprefix(b"data:")) if b'"status"' in event else {}
-    answers = objects([fields.get("response"), fields.get("interaction"), fields])
-    return next((answer["status"] for answer in answers if isinstance(answer.get("status"), str)), "")
-
-
-def _object_in(text: bytes) -> dict[str, Any]:
-    return fields if isinstance(fields := _parsed(text), dict) else {}
-
-
-def _parsed(text: bytes) -> object:
-    try:
-        return json.loads(text)
-    except (ValueError, RecursionError):
-        return None

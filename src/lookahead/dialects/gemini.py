@@ -50,6 +50,7 @@ GENERATE = Dialect(
     most_output=("maxOutputTokens", "max_output_tokens"),
     media=(b'"data"',),
     agents=(("/reasoningEngines/", ":query"), ("/reasoningEngines/", ":streamQuery")),
+    counters=(":countTokens", ":computeTokens"),
 )
 INTERACTIONS = GENERATE._replace(
     name="Gemini Interactions",

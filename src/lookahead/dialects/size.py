@@ -16,9 +16,7 @@ _MEDIA_BYTES_A_TOKEN = 250  # Long documents and recordings count for more than 
 _LEAST_MEDIA = 512
 _MOST_CHOICES = 10_000  # No server takes more, and sums of tokens have to stay exact as floats.
 
-_MOST_OUTPUT = re.compile(
-    rb'"(?:%s)"\s*:\s*(\d{1,9})' % "|".join({name for each in known() for name in each.most_output}).encode()
-)
+_MOST_OUTPUT = {name for each in known() for name in each.most_output}
 _MEDIA_MARKS = {mark for each in known() for mark in each.media}
 _BASE64 = re.compile(rb'[\s:\[,"]{0,16}([\w+/=\\-]{%d,})' % _LEAST_MEDIA)
 _MODEL_IN_PATH = re.compile(
@@ -28,6 +26,7 @@ _MODEL_IN_PATH = re.compile(
 )
 _CHOICES = "n", "best_of", "candidateCount", "candidate_count"
 _SETTINGS = "generationConfig", "generation_config", "additionalModelRequestFields", "chat_template_kwargs"
+_LIMITS = *_SETTINGS, "inferenceConfig", "textGenerationConfig", "options", "parameters", "sampling_params", "input"
 _REASONING = re.compile(r"(enable_)?(reasoning|think)")  # The start of a field's name.
 _OFF = None, False, 0, "none", "minimal", "disabled"
 _REASONS_UNASKED = re.compile(r"(?i)\b(o[1-9]|r1|qwq|gpt-([5-9]|oss)|gemini-(2\.5|[3-9])|grok-[4-9])\b|reason|think")
@@ -77,15 +76,16 @@ def size_of(body: bytes, url: str = "") -> Size:
             at += len(mark)
             while found := _BASE64.match(body, at):  # One mark can stand before a list of files.
                 media[found.start(1)], at = len(found[1]), found.end()
-    most = _MOST_OUTPUT.search(body)
     tokens = sum(max(_IMAGE_TOKENS, length // _MEDIA_BYTES_A_TOKEN) for length in media.values())
     fields = _fields(body) or {}
     settings = {name: value for each in objects([fields, *map(fields.get, _SETTINGS)]) for name, value in each.items()}
+    limits = [each.get(name) for each in objects([fields, *map(fields.get, _LIMITS)]) for name in _MOST_OUTPUT]
+    most = max((count for count in limits if type(count) is int and 0 <= count < 10**9), default=None)
     choices = max([1, *(min(count, _MOST_CHOICES) for count in map(settings.get, _CHOICES) if type(count) is int)])
     model = unquote(in_path[1]) if (in_path := _MODEL_IN_PATH.search(url)) else str(fields.get("model", ""))
     asked = [_is_on(value) for name, value in settings.items() if _REASONING.match(name) and value is not None]
     may_reason = any(asked) if asked else _REASONS_UNASKED.search(model) is not None
-    return Size(len(body) - sum(media.values()), tokens, int(most[1]) if most else None, choices, may_reason, model)
+    return Size(len(body) - sum(media.values()), tokens, most, choices, may_reason, model)
 
 
 def _may_hold_media(body: bytes) -> bool:

@@ -111,7 +111,7 @@ class Accounts:
 
     async def leave(self) -> None:
         """Report the last usage, and give back the grants. No call may start after this."""
-        if self._has_grants or any(till.used for till in self._tills.values()):
+        if self._has_grants or any(till.used or till.named for till in self._tills.values()):
             await self.report()
         if self._has_grants:
             await self.report()
@@ -119,9 +119,12 @@ class Accounts:
     def _take_usage(self) -> list[dict[str, Any]]:
         rows: list[dict[str, Any]] = []
         for team, till in self._tills.items():
-            for (script, model), figures in till.used.items():
-                rows.append({"team": team, "script": _storable(script), "model": _storable(model), **figures})
+            sums = [{"script": script, "model": model, **figures} for (script, model), figures in till.used.items()]
+            for row in *sums, *till.named:
+                texts = {name: _storable(text) for name, text in row.items() if isinstance(text, str)}
+                rows.append(row | texts | {"team": team})
             till.used.clear()
+            till.named.clear()
         return rows
 
     def _bids(self) -> list[dict[str, Any]]:

@@ -31,7 +31,7 @@ class Order:
     """One try that a runner makes."""
 
     def __init__(self, send: Callable[[Any], None], number: int) -> None:
-        self._send, self._number = send, number
+        self._send, self.number = send, number
         self._loop = asyncio.get_running_loop()
         self.placed_at = self._loop.time()
         self.is_over = False  # The runner's connection to the server has ended, or must have.
@@ -62,7 +62,7 @@ class Order:
 
     def steer(self, how: str) -> None:
         if self.is_heard and not self.is_over:
-            self._send(Steer(self._number, how))
+            self._send(Steer(self.number, how))
         self.is_heard &= how not in (orders.HANG_UP, orders.LET_GO)
 
     def hear(self, news: Came | Overran | Landed) -> None:

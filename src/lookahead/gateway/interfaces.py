@@ -54,6 +54,8 @@ class FlightOwner(Protocol[F]):
 
     # How it has fared so far.
     waited: float
+    budget_wait: float
+    rate_seconds_before: float
     behind_guess: bool
     was_held_back: bool
 

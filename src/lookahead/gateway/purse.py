@@ -1,11 +1,17 @@
-"""One attempt's use of its team's budget: its calls wait here for money, and are charged here as they end."""
+"""One attempt's use of its team's budget: its calls wait here for money, and are charged here as they end.
+
+A try that a runner sends outlives its gateway, which cannot know whether another will go on with it. So every gateway
+charges for each try that it has had. Unless it has saved the try's end as the run's owner, the charge bears the try's
+name, and the store keeps one charge for each name.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import time
 from collections import Counter, defaultdict
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 from lookahead.core.messages import STAND_IN
 from lookahead.core.prices import Prices
@@ -15,6 +21,7 @@ from lookahead.quota.account import Account, Amount
 
 _NOTICED_SECONDS = 0.25  # A shorter wait is only for the store's next grant.
 _LEAST = Amount(1, 1e-9)  # A call whose size is not known needs a grant too.
+_UNSEEN_INPUT = 200_000  # Tokens. A prompt that names a file may fill a model's window, and most take about this many.
 
 
 class _Opened(NamedTuple):
@@ -29,6 +36,8 @@ class Till:
     def __init__(self, report_soon: asyncio.Event, prices: Prices) -> None:
         self.account, self.prices = Account(), prices
         self.used: defaultdict[tuple[str, str], Counter[str]] = defaultdict(Counter)  # By script and model.
+        self.named: list[dict[str, Any]] = []  # The charges for tries that another gateway may report too.
+        self.unseen_input = _UNSEEN_INPUT  # Or the largest prompt that the team has been seen to send.
         self.opened: dict[Flight, _Opened] = {}
         self._needed: dict[asyncio.Future[None], Amount] = {}  # The most that each waiting call can cost.
         self._guesses: dict[asyncio.Future[None], Amount] = {}
@@ -133,24 +142,39 @@ class Purse:
             self._till.account.open(opened.most, opened.is_guess)
 
     def close(self, flight: Flight) -> None:
-        """Charge a try that has ended. Tokens of which the server has not stated the kind are a prompt, then output."""
-        till, span, cost = self._till, flight.span(""), Amount()
+        """Charge a try that has ended."""
+        if flight.name and flight.is_whole and not (flight.is_adopted or self._session.detached):
+            self._session.recorder.after_either(partial(self._charge, flight))
+        else:
+            self._charge(flight, bool(flight.name))
+
+    def _charge(self, flight: Flight, by_name: bool) -> None:
+        """Tokens of which the server has not stated the kind are a prompt, then output."""
+        till, span = self._till, flight.span("")
         opened = till.opened.pop(flight, None)
-        if span.tokens:
+        if span.tokens or (by_name and opened):
             prompt = min(span.tokens, opened.prompt if opened else 0)
             usage = span.usage or (prompt, 0, 0, span.tokens - prompt)
             tokens = max(span.tokens, sum(usage))  # Some servers leave cached input out of their count.
             price = till.prices.cost(span.model, usage)
             cost = Amount(tokens, till.prices.most(span.model, usage) if price is None else price)
-            used: dict[str, float] = till.used[self._script, span.model]  # type: ignore[assignment]
-            used["calls"] += 1
-            used["tokens"] += tokens
-            used["output_tokens"] += usage[-1]
-            used["early_tokens"] += tokens if flight.began_early else 0
-            used["unpriced_tokens"] += tokens if price is None else 0
-            used["cost"] += price or 0.0
-            used["charged"] += cost.money
+            figures: dict[str, Any] = {
+                "calls": int(tokens > 0),
+                "tokens": tokens,
+                "output_tokens": usage[-1],
+                "early_tokens": tokens if flight.began_early else 0,
+                "unpriced_tokens": tokens if price is None else 0,
+                "estimated_tokens": 0 if flight.is_stated else tokens,
+                "cost": price or 0.0,
+                "charged": cost.money,
+            }
+            if by_name:
+                names = {"script": self._script, "model": span.model, "try": flight.name, "is_whole": flight.is_whole}
+                till.named.append(figures | names)
+            else:
+                till.used[self._script, span.model].update(figures)
             till.account.spend(cost)
+            till.unseen_input = max(till.unseen_input, tokens - usage[-1])
         if opened:
             till.account.close(opened.most, opened.is_guess)
             till.wake()
@@ -176,5 +200,6 @@ class Purse:
             return _LEAST
         size = call.size
         prompt = size.most - size._replace(may_reason=False).longest_answer
+        prompt += self._till.unseen_input if call.order.has_unseen_input else 0
         money = self._till.prices.most(size.model, (prompt, 0, 0, size.longest_answer))
         return Amount(prompt + size.longest_answer, max(_LEAST.money, money))

@@ -104,6 +104,10 @@ class Recorder:
         """`then` is called once everything so far is saved."""
         self._draft(then)
 
+    def after_either(self, then: Callable[[bool], None]) -> None:
+        """`then` is told whether the attempt was fenced, once everything so far is saved or refused."""
+        self._draft(None).waiters.append(then)
+
     def forget(self, key: str, then: Callable[[], None]) -> None:
         self._draft(then).forget.append(key)
 

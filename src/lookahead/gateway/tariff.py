@@ -22,6 +22,8 @@ class Order(NamedTuple):
 
     line: str
     size: Size
+    has_unseen_input: bool = False  # Its prompt is larger than `size` shows, by an unknown amount.
+    is_sure: bool = True  # Otherwise only its fields suggest a model, as they would in a record of results.
 
     @property
     def kind(self) -> _Kind:
@@ -67,6 +69,16 @@ class Tariff:
     def likely(self, order: Order) -> int:
         """Return the likeliest bill for a call whose usage is not known."""
         return self._bill(order.size, self._written[order.kind] // max(1, self._answers[order.kind]))
+
+    def unstated(self, order: Order, written: int, is_whole: bool, is_pending: bool) -> int:
+        """Return the bill for a call whose usage was not stated, and of whose answer so many tokens were seen."""
+        size = order.size
+        if is_pending:  # Its model works on in the background.
+            return size.prompt + size.longest_answer
+        seen = size.prompt + (min(written, size.longest_answer) if size.most_output else written)
+        if is_whole and not (written or order.is_sure):
+            return 0
+        return seen if is_whole and written and not size.may_reason else max(seen, self.likely(order))
 
     def may_cost(self, order: Order) -> int:
         """Return what a call counts for under the limits on waste, until its usage is known."""

@@ -35,7 +35,7 @@ class Try:
     """One request, and all that has come of its answer."""
 
     def __init__(self, line: Line, order: Send, request: Request, leeway: Leeway) -> None:
-        self.order, self.request = order, request
+        self.order, self.request, self.name = order, request, orders.try_name(line.name, order.number)
         self.parts: list[Part] = []
         self.is_wanted = True  # Its script may yet use it.
         self.is_shown = False  # The script has been given the start of the answer.

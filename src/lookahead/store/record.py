@@ -13,6 +13,7 @@ from lookahead.store.base import Kind, Row
 
 _PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
 _WORTH_DEFLATING = range(1 << 10, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
+RUNNER_LOST = "its runner was lost or cut off"  # An `error` of a span.
 
 
 @record
@@ -52,6 +53,8 @@ class Span(NamedTuple):
     usage: tuple[int, ...] = ()  # As `Reader.usage`, if the whole answer came.
     rate_wait: float = 0.0  # The part of `waited` in which a slot was free, and a limit by the minute was not.
     was_held_back: bool = False  # It had been guessed, and its quota had no room to send it early.
+    budget_wait: float = 0.0  # Seconds that the script waited for its team's budget. They are not in `waited`.
+    limits: tuple[int, ...] = ()  # Its quota's slots and `RATES` at the time, with 0 for none.
 
 
 def span_of(made: Made) -> Span:

@@ -11,7 +11,7 @@ from psycopg.types.json import Jsonb
 from lookahead.core.budgets import GROUPS, Balance, Budget
 from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
 
-FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost"
+FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost", "estimated_tokens"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
 
 

@@ -175,7 +175,10 @@ class UsageQuery(Request, kw_only=True):
 
 
 class Used(Struct):
-    """`early_tokens` were in calls that were sent as guesses. `cost` leaves out `unpriced_tokens`."""
+    """`early_tokens` were in calls that were sent as guesses. `cost` leaves out `unpriced_tokens`.
+
+    `estimated_tokens` are those that no server stated. The other figures include them.
+    """
 
     team: str
     script: str
@@ -186,6 +189,7 @@ class Used(Struct):
     early_tokens: int
     unpriced_tokens: int
     cost: float
+    estimated_tokens: int = 0
 
 
 class Budget(Struct):
