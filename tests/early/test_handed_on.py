@@ -105,7 +105,12 @@ class Feed:
     def __next__(self):
         return act("b")
 
+class Queue:
+    def __iter__(self):
+        return Feed()
+
 if ask("doubt") == "never":
+    tool(prefetch=True)(lambda queue: next(iter(queue)))(Queue())
     tool(prefetch=True)(lambda rows: list(rows))(Rows()), tool(prefetch=True)(lambda feed: next(feed))(Feed())
 """,
     "a thread with a copy of the tool's context": """
@@ -317,7 +322,8 @@ def test_a_tool_that_is_given_a_map_of_another_keeps_its_mark(scripts):
 
 
 def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
-    world.answer = lambda request: request.path == "/page" and wait_until(lambda: world.sent("/act")) and None
+    holds = {"/page": lambda: world.sent("/act"), "/pair": lambda: len(world.sent("/pair")) % 2 == 0}
+    world.answer = lambda request: request.path in holds and wait_until(holds[request.path]) and None
     printed = world.run("""
         import httpx
         from lookahead.core import marks
@@ -328,6 +334,10 @@ def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
             await asyncio.wait_for(asyncio.gather(client.post(URL + "/page")), 200)
             async with asyncio.TaskGroup() as group:
                 group.create_task(client.post(URL + "/page"))
+            for task in [asyncio.create_task(client.post(URL + "/pair")) for _ in range(2)]:
+                await task
+            for task in asyncio.as_completed([client.post(URL + "/pair") for _ in range(2)]):
+                await task
             return beside
 
         async def main():

@@ -175,19 +175,29 @@ def test_one_may_wait_for_its_child_in_another_module(attempts, scripts):
 
 
 @pytest.mark.parametrize("holder", ["sqlite3.register_adapter(set, keep)", "warnings.formatwarning = keep"])
-def test_globals_are_finalized_though_a_standard_module_holds_them(scripts, holder):
-    script = scripts.write(f"""
-        import bz2, sqlite3, warnings
+def test_files_are_finished_though_a_standard_module_holds_the_globals(scripts, holder):
+    text = f"import bz2, sqlite3, warnings\nkeep = lambda *_: ''\n{holder}\n(out := bz2.open('out', 'wt')).write('row')"
+    outcome = scripts.ahead(scripts.write(text))
+    assert (bz2.decompress((outcome.cwd / "out").read_bytes()), outcome.stderr) == (b"row", "")
 
-        class Last:
-            def __del__(self):
-                print("bye", bz2.__name__)
 
-        keep, last = lambda *_: "", Last()
-        {holder}
-        out = bz2.open("out", "wt")
-        out.write("row")
-    """)
-    outcome = scripts.ahead(script)
-    assert (outcome.stdout, outcome.stderr) == ("bye bz2\n", "")
-    assert bz2.decompress((outcome.cwd / "out").read_bytes()) == b"row"
+@pytest.mark.parametrize(
+    "holder",
+    [
+        "os.register_at_fork(before=keep)",
+        pytest.param("sqlite3.register_adapter(set, keep)", marks=pytest.mark.xfail(strict=True, reason="it is kept")),
+    ],
+)
+def test_one_runs_just_where_python_runs_it(scripts, holder):
+    scripts.same(
+        scripts.write(f"""
+            import os, sqlite3
+
+            class Last:
+                def __del__(self):
+                    print("bye")
+
+            keep, last = lambda *_: "", Last()
+            {holder}
+        """)
+    )

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 METHODS = "__iter__", "__next__", "__aiter__", "__anext__"
 _DATA = frozenset({str, bytes, int, float, bool, type(None), list, tuple, dict})
+_GENERATOR = 0x20 | 0x200
 _DEEPEST, _WIDEST = 6, 64
 _CALLS_TOOLS = "lookahead.script.calls.wrappers"  # What is beyond its frame is outside the tool.
 
@@ -43,12 +44,21 @@ def frames_in_tool() -> Iterator[FrameType]:
 def is_running(values: Sequence[Any], frames: Iterable[FrameType]) -> bool:
     """Whether one of these frames is of a generator or a function from which one of the values gets its items."""
     sources = [vars(kind).get(name) for value in values for kind in type(value).__mro__[:-1] for name in METHODS]
+    is_indirect = has_separate_iterator(values)
     parts = list(filter(is_lazy, values))
     for _ in range(_DEEPEST if parts else 0):
         sources += parts
         parts = gc.get_referents(*filter(_holds_sources, parts))[:_WIDEST]
     codes = [source.__code__ for source in sources if type(source) is FunctionType]
-    return any(map(_is_making_item, sources)) or (bool(codes) and any(frame.f_code in codes for frame in frames))
+    running = (frame.f_code for frame in frames) if codes else ()
+    is_inside = any(code in codes or (is_indirect and code.co_name in METHODS[1::2]) for code in running)
+    return is_inside or any(map(_is_making_item, sources))
+
+
+def has_separate_iterator(values: Sequence[Any]) -> bool:
+    """Whether one of these may give any object as its iterator, so that any `__next__` may be making its items."""
+    methods = (vars(kind).get(name) for value in values for kind in type(value).__mro__[:-1] for name in METHODS[::2])
+    return any(type(method) is FunctionType and not method.__code__.co_flags & _GENERATOR for method in methods)
 
 
 def _is_making_item(part: Any) -> bool:

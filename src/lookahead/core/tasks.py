@@ -37,15 +37,21 @@ def is_awaited_by(tools_tasks: list[Any], task: Any = None) -> bool:
     return not links
 
 
+def is_awaiting_a_task(task: Any) -> bool:
+    return hasattr(getattr(task, "_fut_waiter", None), "get_coro")
+
+
 def _has_own_loop(task: Any, tools_tasks: list[Any]) -> bool:
     """Whether the tool is running this task's loop, and not the other way round."""
-    return not any(own and own.get_loop() is task.get_loop() for own in tools_tasks)
+    return not any(own and own.get_loop() is task.get_loop() for own in tools_tasks[:1])
 
 
 def _told_by(link: Any, asyncio: Any) -> list[Any]:
     """A collection of tasks, such as a script keeps of those in the background, wakes none of them."""
     if issubclass(type(link), asyncio.Future):
         return [callback for callback, _ in link._callbacks or ()]
+    if issubclass(type(link), asyncio.Queue):  # As in `as_completed`.
+        return list(link._getters)
     if type(link) is partial:
         return [link.func, *link.args]
     if type(link) is FunctionType:

@@ -46,6 +46,8 @@ def pack(value: Any, inputs: Inputs) -> bytes:
     spans = sorted(_span(array) for array in packer.arrays.values() if array.size)
     if any(later[0] < earlier[1] for earlier, later in pairwise(spans)):
         raise Impure("returns arrays that share memory")
+    if not all(array.flags.forc and array.dtype.isnative for array in packer.arrays.values()):
+        raise Impure("returns an array whose copy may differ in its strides or its byte order")
     return packed.getvalue()
 
 

@@ -117,10 +117,9 @@ def run(files: Files, let_go: Callable[[], None]) -> None:
     for name in "last_exc", "last_traceback", "last_type", "last_value":  # The error may hold the script's globals.
         setattr(sys, name, None)
     gc.collect()  # As Python does. It puts each wrapper, such as gzip's, before what it wraps.
-    survivors = Survivors()
     sys.modules.update({name: ModuleType(name) for name in users_modules()})
     gc.collect()
-    del survivors, kept
+    del kept
 
 
 def guard(steps: Steps, home: Home, code: int) -> None:

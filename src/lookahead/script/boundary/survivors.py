@@ -1,7 +1,8 @@
-"""Finalizes the user's globals that Python's last collection has left, such as a gzip file that is still open.
+"""Finishes the files in the user's globals that Python's last collection has left, such as a gzip file that is open.
 
 Python frees them only if nothing holds a function of their module. A registry in a standard module may, as of
-`sqlite3` or `warnings`, and the runtime's hooks keep those modules alive to the end.
+`sqlite3` or `warnings`, and the runtime's hooks keep those modules alive to the end. Python keeps some alive too, and
+which is which cannot be told here. So only the standard library's finalizers run: another might send or delete.
 """
 
 from __future__ import annotations
@@ -62,14 +63,20 @@ class Survivors:
 
 
 def _held_by(things: list[Any], seen: set[int]) -> list[Any]:
-    """Return what has a finalizer among these and their parts, the outermost first."""
+    """Return the files among these and their parts, the outermost first."""
     found: list[Any] = []
     while new := {place: one for one in filter(gc.is_tracked, things) if (place := identity(one)) not in seen}:
         seen.update(new)
         things = [one for one in new.values() if not issubclass(type(one), _SHARED) and not _is_runtimes(type(one))]
-        found += [one for one in things if hasattr(type(one), "__del__")]
+        found += [one for one in things if _is_standard_file(type(one))]
         things = gc.get_referents(*things)
     return found
+
+
+def _is_standard_file(kind: type) -> bool:
+    """Or anything like one, such as an archive or a shelf. A generator would run the user's code."""
+    is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names and kind.__module__ != "builtins"
+    return is_standard and hasattr(kind, "__del__") and any(hasattr(kind, name) for name in ("tell", "write", "sync"))
 
 
 def _is_runtimes(kind: type) -> bool:

@@ -7,7 +7,7 @@ import sys
 from functools import partial
 
 from lookahead.core import locks, marks
-from lookahead.process.origin import is_called_by_script, is_users
+from lookahead.process.origin import is_called_by_script, is_users, other_threads
 from lookahead.process.threads import are_green
 from lookahead.script.boundary import stalls
 from lookahead.script.patches import wrap
@@ -65,7 +65,7 @@ def _take_turn_at_pool(acquire: Callable[[], bool]) -> bool | None:
     readings, strand = gateway.steps.readings, gateway.steps.strands.current()
     if readings.recall(kind := f"no turn {strand.steps} {strand.next('turn', scope.number)}") is True:
         return False
-    if scope.earlier and any(one.step.strand == strand.name for one in scope.earlier.left()):
+    if scope.earlier and other_threads() and any(one.step.strand == strand.name for one in scope.earlier.left()):
         return None
     if not (is_taken := acquire()):
         readings.note(kind, True)
