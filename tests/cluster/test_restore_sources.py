@@ -78,8 +78,12 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
             assert cluster.command("repair") == "Repaired: batch nightly\n"
             assert store.execute("TABLE lookahead.batch_rows").fetchall() == rows
 
-        # The archive node replaces a chain that it finds damaged.
+        # An archive that is behind does not replace the store, and its node replaces a chain that it finds damaged.
         cluster.command("stop", "archive1")
+        with primary(config) as store:
+            store.execute("UPDATE lookahead.runs SET epoch = epoch + 1 WHERE id = 'later'")
+        with pytest.raises(AssertionError, match="the store has more of later than the archive"):
+            cluster.command("restore", "--replace")
         assert "is damaged" not in (cluster.dir / "logs/archive1.log").read_text()
         assert not asyncio.run(chain_check.is_sound(damaged, programs.postgres_folder()))
         with (newest := chains.newest_first()[0]).base.open("ab") as base:

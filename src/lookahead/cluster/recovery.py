@@ -71,10 +71,12 @@ class Restore:
                     f"{file} is from an earlier release, and {served.source.name} has runs, so nothing was changed: "
                     "add --backup-only for the file, leave it out for the archive, or add that --chain for both"
                 )
-            if served and (file is None or self._goes_past(served, file, chain is not None)):
+            if served:
+                takes_chain = file is None or self._goes_past(served, file, chain is not None)
                 if chain is None:
                     self._check_replaced_stores(served, file)
-                return self._load_chain(served, file)
+                if takes_chain:
+                    return self._load_chain(served, file)
             if file is None:
                 raise UsageError("the archive has no store with runs, so nothing was changed: give a backup's file")
             self._load_file(file, f"Restored {file}. No archive has what came after it.")
@@ -114,16 +116,36 @@ class Restore:
         return True
 
     def _check_replaced_stores(self, served: sources.Served, file: Path | None) -> None:
+        """Refuse if the store has more than the archive and the file, or one that was replaced before had more."""
+        offers = [served.holdings]
+        if file:
+            with served.scratch.connect(_BACKUP) as saved:
+                offers.append(Holdings.of(saved))
+
+        def only_in(other: Holdings) -> set[str]:
+            wanted = other.unexpired(self._config.keep_runs_seconds)
+            return set(wanted.runs).intersection(*(offer.lacks(wanted) for offer in offers))
+
+        if (live := self._live()) and live.lineage == served.holdings.lineage and (runs := only_in(live)):
+            raise UsageError(
+                f"the store has more of {some(runs)} than the archive, so nothing was changed: start the archive node "
+                f"and let it catch up. To do without, give {served.source.name} as --chain, or use --backup-only"
+            )
         for number, replaced in enumerate(sorted(self._workplace.glob(_REPLACED.format("*")))):
             if file and replaced.samefile(file):
                 continue
             _load_beside(replaced, served.scratch, database := f"replaced{number}")
             with served.scratch.connect(database) as earlier:
-                if runs := served.holdings.lacks(Holdings.of(earlier).unexpired(self._config.keep_runs_seconds)):
+                if runs := only_in(Holdings.of(earlier)):
                     raise UsageError(
                         f"an earlier restore replaced a store that had more of {some(runs)}, so nothing was changed: "
                         f"restore {replaced} with --backup-only to get that store back, or move that file away"
                     )
+
+    def _live(self) -> Holdings | None:
+        with suppress(psycopg.Error), backup.connect(self._config) as store:  # It may be damaged, or of an old release.
+            return Holdings.of(store)
+        return None
 
     def _load_file(self, file: Path, outcome: str) -> None:
         with self._keeping_what_is_replaced(outcome, is_whole=False):
@@ -157,13 +179,11 @@ class Restore:
     def _keeping_what_is_replaced(self, outcome: str, is_whole: bool) -> Iterator[None]:
         """Save the store before it is replaced, and afterwards report all that the restored one lacks."""
         path = self._workplace / _REPLACED.format(f"{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(2).hex()}")
-        before, is_saved = None, False
+        before, is_saved = self._live(), False
         try:
             is_saved = backup.save_replaced(self._config, path)
         except backup.Damaged as error:
             self._report(f"The store that is replaced is too damaged to be saved: {error}")
-        with suppress(psycopg.Error), backup.connect(self._config) as store:  # It may be damaged, or of an old release.
-            before = Holdings.of(store)
         try:
             yield
         except backup.Untouched:
