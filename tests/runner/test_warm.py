@@ -149,6 +149,8 @@ async def test_an_install_on_a_live_runner_gets_the_next_script_a_new_interprete
 
 async def test_installed_packages_are_on_the_disk_before_they_count_as_installed(tmp_path, monkeypatch):
     synced, packages = set(), tmp_path / "packages"
-    monkeypatch.setattr(os, "fsync", lambda fd: any(packages.glob("partial-*")) and synced.add(os.fstat(fd).st_ino))
+    monkeypatch.setattr(
+        os, "fsync", lambda fd: any(packages.glob("lookahead-install-*")) and synced.add(os.fstat(fd).st_ino)
+    )
     installed = await Installer(packages, dict(os.environ)).install(["greeting"], greeting(tmp_path)[1])
     assert {path.stat().st_ino for path in installed.rglob("*")} < synced
