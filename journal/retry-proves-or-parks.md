@@ -16,3 +16,5 @@ Items that 86da5a3f stored for unmarked model calls are read as side effects, so
 
 - Letting each of a script's strings ask for the project broke a script that is submitted from its own folder and opens a file there. The working folder now decides that case.
 - Dropping the exemption for `logging` changed nothing at first, since the record also files a log's opening as a chore.
+- Parking at any new name beside an earlier file stopped four ordinary scripts, as one that skips the items whose output exists. A model that tested the change found that.
+  Only a name that differs in its numbers counts now, so a name made of random words is still missed.

@@ -550,3 +550,17 @@ def test_a_retry_of_a_run_in_doubt_asks_before_it_changes_any_file(place):
     assert place.retry(APPEND).code == 0
     place.client.delete(f"{place.id}-retry1")  # As after a restore, no record has that append now.
     assert (place.retry(APPEND).code, (place.folder / "out").read_text()) == (75, "x")
+
+
+def test_scratch_files_and_the_next_items_file_park_nothing(place):
+    work = """
+        import tempfile
+        tempfile.mkdtemp(dir=FOLDER)
+        for name in "NAMES":
+            if not os.path.exists(out := f"{FOLDER}/{name}.txt"):
+                with open(draft := f"{out}.{os.getpid()}", "w") as file: file.write(name)
+                os.replace(draft, out)
+    """
+    place.fail_after(work.replace("NAMES", "12"))
+    outcome = place.retry(work.replace("NAMES", "123"))
+    assert outcome.code == 0, outcome.stderr

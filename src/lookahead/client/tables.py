@@ -70,8 +70,13 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
         )
     if chosen.delimiter == "\t" and any('"' in line for line in lines):
         plain, quoted = chosen._replace(has_quotes=False), chosen.count(lines)
-        if plain.count(lines) > quoted and (wide or not quoted) and (wide or is_tsv):
+        if not quoted and (wide or is_tsv) and plain.count(lines):
             return plain
+        if wide and not hint and plain.count(lines) > quoted:
+            raise UsageError(
+                f"nothing was started, since quotes in {name} may enclose a field of several lines, or be only text: "
+                "if they enclose one, add a first line of sep= and a tab, and otherwise convert it to JSON Lines"
+            )
     return chosen
 
 

@@ -9,7 +9,10 @@ run's record, where the gateway finds them. Only a retry loads this module.
 from __future__ import annotations
 
 import os
+import re
 import stat
+import sys
+from traceback import walk_stack
 
 from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
 from lookahead.core.messages import Failure, Head, Part
@@ -162,11 +165,16 @@ class Heir:
         if is_repeat:
             self._ask(short, verb, can_skip=False)
 
+    def note_look(self, short: str) -> None:
+        """The script knows of this file, as when it skips the items that have one."""
+        self._awaited.discard(short)
+
     def _before_new_name(self, recorder: Any, short: str) -> None:
-        folder = os.path.dirname(short)
-        beside = (path for path in self._awaited if os.path.dirname(path) == folder)
-        if not raw.status(recorder.full(short)) and any(path not in recorder.earlier.left for path in beside):
-            self._ask(f"{folder or '.'}/", f"add {os.path.basename(short)} to", can_skip=False)
+        (folder, name), shape = os.path.split(short), _shape(short)
+        alike = (path for path in self._awaited.copy() if path not in recorder.earlier.left and _shape(path) == shape)
+        callers = (frame.f_globals.get("__name__") for frame, _ in walk_stack(sys._getframe()))
+        if not raw.status(recorder.full(short)) and any(alike) and "tempfile" not in callers:
+            self._ask(f"{folder or '.'}/", f"add {name} to", can_skip=False)
 
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
         """One settlement holds for all that the run does to a file. Returns whether to go ahead."""
@@ -254,6 +262,11 @@ class Heir:
             self._suspects.pop(choice.excuses, None)
         elif choice.role == inheritance.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
             self._suspects[choice.excuses] = self._items[choice.excuses]
+
+
+def _shape(path: str) -> tuple[str, str]:
+    """A path without the words in its name that may be a time, a count or an id."""
+    return os.path.dirname(path), re.sub(r"[a-fA-F]*\d[\da-fA-F]*", "0", os.path.basename(path))
 
 
 def _is_here(paths: list[str], boots: list[bytes]) -> bool:
