@@ -590,7 +590,7 @@ DEATHS = {
     "os.kill(os.getpid(), signal.SIGKILL)": -9,
     "os._exit(3)": 3,
     "resource.setrlimit(resource.RLIMIT_CORE, (0, 0)), os.abort()": -6,
-    "die_when_asleep(), time.sleep(600)": -14,
+    "signal.raise_signal(signal.SIGKILL)": -9,
 }
 
 

@@ -83,6 +83,9 @@ WITHDRAWN_LOGS = Fact("withdrawn@")
 STOPPING = Fact("stopping")  # No value. The next crossing changes nothing, and is made as Ctrl-C unwinds the script.
 UNWINDS = Fact("unwinds")  # A strand that Ctrl-C may have diverted, its call, if it is the first, and if a thread.
 LAST_ITEM = Fact("last item")  # The strand of an item that a clean-up has put on a queue.
+# The number of a step that ended after a stop, and whether its outcome is void. No settlement takes this back.
+# The step of a process ends as that starts, so a negative number stands for its exit alone.
+CUT_SHORT = Fact("cut short@")
 DIED = Fact("died of Ctrl-C")  # No value.
 EXITED = Fact("exited")  # The exit code and the number of steps with which the script came to its destructors.
 

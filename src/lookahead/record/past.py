@@ -7,7 +7,7 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
-from lookahead.record import facts, notes, trail
+from lookahead.record import events, facts, notes, trail
 from lookahead.record.doubts import OpenDoubts
 from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Settled, Step
@@ -93,6 +93,7 @@ class Past:
         self.elsewhere: list[trail.Elsewhere] = []
         self.wakes: dict[object, tuple[int, int]] = {}  # The waits that ended, in order: the step and strand of each.
         self._unanswered: list[Any] = []  # Interruptions that no step has followed yet.
+        self._is_cut: dict[int, bool] = {}  # By step of this attempt: see `facts.CUT_SHORT`.
         self._unobserved: list[Any] = []  # The latest clock readings and reads, on which nothing depends yet.
         self._open_reads: dict[int, Earlier] = {}  # By strand: a response that has had no consequences yet.
         self._unread: Any = ()  # The steps of those that the next side effect cannot have come from.
@@ -305,6 +306,9 @@ class Past:
         self.steps[entry.step].inputs.setdefault((entry.stretch, entry.kind), deque()).append(entry.value)
         if entry.kind == facts.STOPPING:
             self._unanswered.append(entry)
+        elif entry.kind == facts.CUT_SHORT:
+            pair: Any = entry.value
+            self._is_cut.update([pair])
 
     def _settled(self, entry: Settled) -> None:
         self.settled[entry.key] = entry
@@ -324,6 +328,15 @@ class Past:
     def _end_attempt(self) -> None:
         self._forget_interruptions()
         self._forget_last_readings()
+        self._forget_cut_outcomes()
+
+    def _forget_cut_outcomes(self) -> None:
+        """Leave the steps that a stop has cut short as a crash would have. A process's end is among the notes."""
+        cut, self._is_cut = {number for number, is_cut in self._is_cut.items() if is_cut}, {}
+        for number in cut & self.steps.keys():
+            self.steps[number].end = None
+        if cut:
+            self.notes = [note for note in self.notes if not (_is_exit(note) and cut & {note.number, -note.number})]
 
     def _forget_last_readings(self) -> None:
         """They led only to a read that may never have been answered. Read afresh, they may expire a token."""
@@ -393,6 +406,10 @@ class Past:
         if earlier.step.kind != trail.HTTP and (settled := self.settled.get(trail.name_of(earlier.step))):
             return bool(settled.done)
         return bool(earlier.end and earlier.end.plan == trail.SKIP)
+
+
+def _is_exit(note: notes.Note) -> bool:
+    return bool(note.kind == notes.PROCESS and note.event[0] == events.EXIT)
 
 
 def _forget_waits(entries: list[Any], marks: list[_Mark]) -> None:

@@ -11,9 +11,9 @@ from __future__ import annotations
 
 import sys
 
+from lookahead.process.errors import chain
 from lookahead.process.threads import get_ident
 from lookahead.record import facts, trail
-from lookahead.script.files.cleanups import chain
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 class LastSteps:
     def __init__(self, steps: Steps, files: Files) -> None:
         self._steps, self._files, self.clean_up = steps, files, files.operations.endings.clean_up
+        steps.stop.can_be_resumed = not files.recorder.home.is_fresh
         self._marks: set[tuple[int, bool]] = set()  # The strands that Ctrl-C has diverted: at a step, or only a wait.
         self._has_told = False  # It has set an event.
         self._items: list[object] = []  # It has put these.
@@ -44,8 +45,11 @@ class LastSteps:
                 self._mark(name, step.shown, is_other=True)
         elif not (self._is_unwinding() if is_main else strand.name in self._tasks):
             self._went_on = True
-        elif step.write or step.kind != trail.CROSSING:
-            self._mark(name, step.shown)
+            steps.stop.goes_on()
+        else:
+            steps.stop.unwinds()
+            if step.write or step.kind != trail.CROSSING:
+                self._mark(name, step.shown)
 
     def tells_others(self, *items: object) -> None:
         """The script sets an event or puts an item. If Ctrl-C has made it, what others do may follow from that."""

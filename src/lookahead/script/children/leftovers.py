@@ -52,12 +52,14 @@ class Leftovers:
         self._parts, self._files, recorder = parts, parts.files, parts.files.recorder
         self._recorder, self._mark, self._is_marked = recorder, _mark_of(run), False
         self._running: dict[int, tuple[int, str]] = {}  # By process id: its birth, and the command that left it.
+        self._ended: dict[int, int] = {}  # The births of those whose ends are not noted yet.
         self._earlier: dict[int, tuple[int, str]] = {}
         for note in recorder.earlier.of(notes.LEFT):
             if note.command:
                 self._earlier[note.pid] = note.born, note.command
             else:
                 self._earlier.pop(note.pid, None)
+        parts.steps.listeners.new.append(lambda visit: self.forget_ended())
 
     def before_command(self) -> int:
         """Returns the last process id that has been given out."""
@@ -86,8 +88,17 @@ class Leftovers:
                     if self._running.pop(pid, None) is not None:
                         self._elsewhere.note(-pid)
                         self._files.command_ended(-pid, (), False)
-                        self._recorder.add(notes.LEFT, pid, born, "")
-                        self._recorder.flush()
+                        self._ended[pid] = born
+        if not self._parts.steps.has_had_signal:
+            self.forget_ended()
+
+    def forget_ended(self) -> None:
+        """A resume need not miss these, unless a stop has ended them. After a signal, only a further step tells."""
+        if self._ended and not self._parts.steps.stop.may_have_begun():
+            with self._recorder.lock:
+                while self._ended:
+                    self._recorder.add(notes.LEFT, *self._ended.popitem(), "")
+                self._recorder.flush()
 
     def _watch(self, pid: int) -> None:
         """It may change the run's folder like any command, and may end while the script makes no call."""

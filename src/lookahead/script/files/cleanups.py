@@ -14,13 +14,14 @@ from _blake2 import blake2b
 from contextlib import suppress
 from time import monotonic
 
+from lookahead.process.errors import chain
 from lookahead.process.threads import get_ident
 from lookahead.record import notes
 from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterator
+    from collections.abc import Callable
 
     from lookahead.script.files.contents import Contents
     from lookahead.script.files.recorder import Recorder
@@ -44,8 +45,9 @@ class CleanUp:
         self.opened_before = 0  # No handle that was open as the last came has a higher number.
         self._is_signal_noted = False
         self._why = 0  # As last noted.
-        self._error: tuple[int, str] | None = None  # The exception or its class would keep the script's globals alive.
+        self._error: tuple[int, str] = 0, ""  # The exception or its class would keep the script's globals alive.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
+        self._replaced: set[str] = set()  # The files that a resume would remove, or put back whole.
         self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
         self._committed: dict[str, bytes | None] = {}  # By path: its rows after the last commit.
         self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
@@ -53,7 +55,7 @@ class CleanUp:
     def hear(self, has_raised: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
         self.signals, self.heard_at = self.signals + 1, monotonic()
-        self._recorder.steps.has_had_signal = True
+        self._recorder.steps.stop.hear(has_raised, self._recorder.steps.count)
         self.opened_before = self._recorder.count
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 
@@ -78,7 +80,7 @@ class CleanUp:
         if self._why == FAILING and not (why == FAILING and self._error in chain(error)):
             self._note(0)  # The script has handled that one.
         if why != self._why:
-            self._error = next(chain(error), None)
+            self._error = next(chain(error), (0, ""))
             self._note(why)
         return bool(why)
 
@@ -99,6 +101,10 @@ class CleanUp:
         if appends:
             self.appended[path] = found.st_size if found else 0
         detail: str | bytes | None = None
+        if target and path not in self._replaced:
+            self._replaced.discard(target)
+        elif not (found and appends):
+            self._replaced.add(path)
         if target:
             self._recorder.add(notes.UNDO, RENAMED, path, 0, 0, target)
         elif found is None:
@@ -114,6 +120,11 @@ class CleanUp:
             self._recorder.add(
                 notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, *raw.stamp(found)[:2]
             )
+
+    def before_attributes(self, path: str) -> None:
+        """The script, which is cleaning up, is about to change this file's mode, owner, times or the like."""
+        if path not in self._replaced and os.path.lexists(path):
+            self._give_up(path)
 
     def changed(self, *paths: str) -> None:
         """Call after each change, and when a file is closed."""
@@ -175,11 +186,13 @@ class CleanUp:
     def _note(self, why: int) -> None:
         if not why:
             self._after.clear()
+            self._replaced.clear()
             self.appended.clear()
             self._databases.clear()
             self._committed.clear()
         self._recorder.add(notes.UNWINDING, why)
         self._why, self._recorder.is_cleaning_up = why, bool(why)
+        self._recorder.steps.stop.is_cleaning_up = bool(why)
 
 
 def state(path: str) -> tuple[int, ...]:
@@ -203,12 +216,3 @@ def digest_of_rows(path: str) -> bytes | None:
     with suppress(OSError):
         return blake2b(_image(path)[100:], digest_size=16).digest()
     return None
-
-
-def chain(error: BaseException | None) -> Iterator[tuple[int, str] | None]:
-    """It, and those that were being handled when it was raised."""
-    seen = set()
-    while error and id(error) not in seen:
-        seen.add(id(error))
-        yield id(error), type(error).__name__
-        error = error.__context__

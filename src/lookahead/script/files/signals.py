@@ -1,6 +1,7 @@
-"""Tells when SIGINT or SIGTERM has reached a handler, since all that the script does next may be its clean-up.
+"""Tells when a stopping signal has reached a handler, since all that the script does next may be its clean-up.
 
-Other signals are counted, so that replay can give them again.
+That is one which asks a process to end, or any whose handler ends the script. Other signals are counted, so that replay
+can give them again.
 
 An exception from a handler must not come between a change and its note. So a signal that finds the runtime at work on a
 file is handled as that work ends, as if it had come a moment later.
@@ -24,12 +25,12 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-_STOPS = _signal.SIGINT, _signal.SIGTERM
+_STOPS = _signal.SIGINT, _signal.SIGTERM, _signal.SIGHUP, _signal.SIGQUIT
 _WAITS = "wait", "waitid", "waitpid", "wait3", "wait4"
 _ASKED_BY_WAITS = "timed out", "first to end", "has left its input"
 # An exception as one of these returns may be lost, or leave a block half entered.
 _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
-_UNCOUNTED = _signal.SIGHUP, _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
+_UNCOUNTED = _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
 heard: dict[int, int] = {}
 """By signal: how often a handler of the script's has taken it and returned."""
 _raised: set[tuple[int, type]] = set()  # By a stop's handler. The exception itself would keep frames alive.
@@ -47,7 +48,7 @@ class _Handler:
         self.func, self._tell = func, tell
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
-        if is_stop := number in _STOPS:
+        if asks_to_end := number in _STOPS:
             if sys.getprofile() is None and _is_busy(frame):
                 sys.setprofile(lambda *event: self._watch(number, *event[:2]))
                 return
@@ -57,12 +58,12 @@ class _Handler:
         try:
             self.func(number, frame)
         except BaseException as error:
-            if is_stop:
+            if asks_to_end or is_stop(error):
                 _raised.add((id(error), type(error)))
                 self._tell(True)
             hide_runtime_frames(error)
             raise
-        if not is_stop:
+        if not asks_to_end:
             heard[number] = heard.get(number, 0) + 1
 
     def _watch(self, number: int, frame: FrameType, event: str) -> None:

@@ -1,8 +1,8 @@
 """What a resume forgets of the way in which an attempt ended.
 
 * What the script learnt last, if it had not acted on it. So an input that made it fail can be put right.
-* A *marker*: a small file that a script leaves just before it dies, so as not to die in its next attempt too. If replay
-  were told again that the file is missing, it would.
+* A *marker*: a small file that a script leaves just before it kills itself, so as not to do that in its next attempt
+  too. If replay were told again that the file is missing, it would.
 * A change that failed, if the script died of that. It has changed nothing, and its cause can be put right too.
 * The clean-up after Ctrl-C, SIGTERM or a fatal exception: see `cleanups`.
 """
@@ -26,8 +26,6 @@ if TYPE_CHECKING:
 
 _LARGEST_MARKER = 32
 _ACTS = notes.ATTEMPT, notes.STEP, notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.ENDED, notes.SHOWN
-_KILLS = "kill", "killpg", "_exit", "abort", "raise_signal"
-_IDLE = "exit", "sleep", "pause", "flush", "close"
 _KEYED = notes.SEEN, notes.BEGUN, notes.MADE
 _OF_CLEAN_UP = *_KEYED, notes.CLOSED
 
@@ -146,8 +144,7 @@ class Trimmer:
         found = raw.status(os.path.join(self._root, path), follow=False)
         is_last = all(note.key[PATH] == path for note in saved[at:] if note.kind == notes.MADE)
         is_small = found and (found.st_size <= _LARGEST_MARKER or not stat.S_ISREG(found.st_mode))
-        looks = sum(1 + note.repeats for note in saved[tail:at] if note.kind == notes.SEEN and note.key[PATH] == path)
-        if not (is_small and is_last and (source is None or _leads_to_death(source[0], source[1], looks == 1))):
+        if not (is_small and is_last and source is None):  # With a source, an earlier release only guessed at a death.
             return saved
         return saved[:tail] + [note for note in saved[tail:] if note.kind not in _KEYED or note.key[PATH] != path]
 
@@ -186,51 +183,3 @@ def _without(saved: list[Note], places: set[int]) -> list[Note]:
 
 def _last_index(saved: list[Note], *kinds: int) -> int:
     return next((at for at in reversed(range(len(saved))) if saved[at].kind in kinds), -1)
-
-
-def _leads_to_death(filename: str, line: int, was_tested_once: bool) -> bool:
-    """Whether this line is in a branch whose rest kills the script, or that does nothing else but wait to be killed.
-
-    To skip such a branch loses no work. One that waits may also go on, so nothing else may depend on its test.
-    """
-    import ast
-
-    def holds(statement: ast.stmt) -> bool:
-        return statement.lineno <= line <= (statement.end_lineno or 0)
-
-    def name(statement: ast.stmt) -> str:
-        if isinstance(statement, ast.Expr):
-            last = statement.value.elts[-1] if isinstance(statement.value, ast.Tuple) else statement.value
-            if isinstance(last, ast.Call) and any(ast.unparse(one) == "file=sys.stderr" for one in last.keywords):
-                return "flush"
-            return ast.unparse(last.func).rpartition(".")[2] if isinstance(last, ast.Call) else ""
-        if isinstance(statement, ast.While) and all(name(inner) in _IDLE for inner in statement.body):
-            return "sleep"
-        return "exit" if isinstance(statement, ast.Raise | ast.Assert) else ""
-
-    def only_tests(node: ast.AST) -> bool:
-        if not isinstance(node, ast.If) or node.orelse:
-            return False
-        kinds = set(map(type, ast.walk(node.test)))
-        return ast.Call in kinds and ast.NamedExpr not in kinds
-
-    try:
-        tree = ast.parse(b"".join(raw.read_file(filename)))
-    except (OSError, SyntaxError, ValueError):
-        return False
-    rest: list[str] | None = None
-    is_bare = False
-    for node in ast.walk(tree):  # Outer statements come first.
-        for block in (getattr(node, field, None) for field in ("body", "orelse", "finalbody")):
-            if isinstance(block, list) and any(map(holds, block)):
-                later = [name(one) for one in block if one.lineno > line]
-                if isinstance(node, ast.If | ast.FunctionDef | ast.AsyncFunctionDef):
-                    rest, before = later, [one for one in block if one.lineno < line and not holds(one)]
-                    guards = [one for one in before if only_tests(one) and ast.unparse(one.body) == "return"]
-                    is_bare = bool(guards) or only_tests(node)
-                    is_bare &= all(one in guards or name(one) in _IDLE for one in before)
-                elif rest is not None:
-                    rest += [""] if isinstance(node, ast.For | ast.While) else later
-    if any(one in _KILLS for one in rest or ()):
-        return True
-    return is_bare and was_tested_once and bool({*(rest or ())} & {"sleep", "pause"}) and {*(rest or ())} <= {*_IDLE}

@@ -14,6 +14,7 @@ from lookahead.record import trail
 from lookahead.record.facts import Facts
 from lookahead.record.past import Diverged
 from lookahead.record.trail import Step
+from lookahead.record.values import RAISED
 from lookahead.script.replay import parks, verdicts
 from lookahead.script.replay.doubts import Doubts
 from lookahead.script.replay.history import History
@@ -23,6 +24,7 @@ from lookahead.script.replay.quick import QuickTools
 from lookahead.script.replay.quiet import Quiet, Unrecorded
 from lookahead.script.replay.readings import Readings
 from lookahead.script.replay.settlements import Settlements
+from lookahead.script.replay.stop import Stop
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -62,6 +64,7 @@ class Steps(Position):
         ways_to_park = parks.Parks(leave_parked, past.asked_anew)
         self.park, self.diverged = ways_to_park.park, ways_to_park.diverged
         self.doubts = Doubts(self, journal, ways_to_park, past.doubts)
+        self.stop = Stop(self, journal, self.doubts)
         self.quick_tools = QuickTools(journal, self.root, past.passed)
         self.readings = Readings(self, journal, self.quick_tools)
         self._catching_up = RLock()
@@ -132,6 +135,8 @@ class Visit:
     reads: tuple[str, ...] = ()  # The resources that the step reads.
     verdict = verdicts.LIVE
     may_repeat = False
+    has_failed = False  # An adapter sets this if the value that it saves stands for an error.
+    _has_strayed = False
 
     def __init__(self, steps: Steps, scope: Scope, step: Step) -> None:
         self.steps, self.scope, self.step = steps, scope, step
@@ -255,7 +260,7 @@ class Visit:
         """Save a tool's intent to send something that no step inside it will record."""
         steps = self.steps
         steps.catch_up()
-        steps.settled.correctable = None
+        steps.settled.correctable, self._has_strayed = None, True
         steps.journal.add(trail.Strayed(self.step.number, what))
         steps.journal.save()
 
@@ -364,7 +369,7 @@ class Visit:
     def save_outcome(self, end: trail.End, waits: bool) -> None:
         """Put the step's end ahead of whatever the script does next. If it `waits`, return only once that is saved."""
         journal = self.steps.journal
-        journal.add(end)
+        self.note_outcome(end)
         if waits:
             journal.save(sync=False)
         else:
@@ -372,6 +377,10 @@ class Visit:
 
     def note_outcome(self, end: trail.End) -> None:
         """Have the end go with the next entries that are saved. It suits a tool that replay can simply run again."""
+        if self.step.kind == trail.TOOL and not end.interrupted and (self._has_strayed or end.plan == trail.RERUN):
+            # To void the end of a body that runs again costs nothing, so it is treated like a failure.
+            has_failed = end.plan == trail.RERUN or any(trail.Leg(*leg).how == RAISED for leg in end.legs[-1:])
+            self.steps.stop.judge(self.step, has_failed, heeds_stop=True)
         self.steps.journal.add(end)
 
     # Park.

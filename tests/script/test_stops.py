@@ -1,0 +1,189 @@
+"""What a stop has broken is not replayed as history."""
+
+import pytest
+
+from .test_ctrl_c import PRELUDE
+from .test_databases import postgres, trial  # noqa: F401
+
+# ruff: noqa: F811
+
+IS_FIRST = """
+IS_FIRST, begun = "STOP" in os.environ, threading.Event()
+signal.signal(signal.SIGHUP, lambda *_: sys.exit(129))
+signal.signal(signal.SIGUSR1, lambda *_: sys.exit(138))
+"""
+STOPS = pytest.mark.parametrize(
+    "stop", ["stop()", "signal.raise_signal(signal.SIGHUP)", "signal.raise_signal(signal.SIGUSR1)", "1 / 0"]
+)
+
+
+def stopped(attempts, source):
+    attempts.write(PRELUDE + IS_FIRST + source)
+    outcome = attempts.run(env={"STOP": ""})
+    assert outcome.code in (-2, 129, 138) or "ZeroDivisionError" in outcome.stderr, outcome.stderr
+
+
+@STOPS
+def test_a_command_that_the_clean_up_made_fail_was_cut_short(attempts, stop):
+    source = f"""
+import tempfile
+def job():
+    IS_FIRST and stopped.wait()
+    return subprocess.call(["test", "-d", folder])
+with ThreadPoolExecutor() as pool:
+    try:
+        with tempfile.TemporaryDirectory(dir=".") as folder:
+            future = pool.submit(job)
+            IS_FIRST and {stop}
+            note(future.result())
+    finally:
+        stopped.set()
+"""
+    stopped(attempts, source)
+    assert "was cut short" in attempts.park()
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["0"]
+
+
+@STOPS
+def test_a_tool_that_returned_early_at_the_stop_gives_its_whole_result(attempts, stop):
+    source = f"""
+@tool
+def translate():
+    begun.set(), IS_FIRST and stopped.wait()
+    return [n for n in range(3) if not (n and stopped.is_set())]
+with ThreadPoolExecutor() as pool:
+    try:
+        future = pool.submit(translate)
+        begun.wait(), IS_FIRST and {stop}
+        print(future.result())
+    finally:
+        stopped.set()
+"""
+    stopped(attempts, source)
+    assert attempts.finish() == "[0, 1, 2]\n"
+
+
+NEAT = """["sh", "-c", 'trap "exit 0" INT TERM; echo 1; while [ -n "${STOP+y}" ]; do sleep 0.01; done; echo 2']"""
+
+
+def test_a_command_that_ends_neatly_at_ctrl_c_was_cut_short(attempts):
+    source = f"""
+import posix
+export = subprocess.Popen({NEAT}, stdout=subprocess.PIPE, text=True)
+try:
+    pages = export.stdout.readline()
+    IS_FIRST and stop()
+    note((pages + export.stdout.read()).split())
+finally:
+    IS_FIRST and posix.kill(export.pid, signal.SIGINT), export.stdout.read(), export.wait()
+"""
+    stopped(attempts, source)
+    attempts.park()
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["['1', '2']"]
+
+
+def test_one_that_the_script_has_ended_stands_if_it_catches_ctrl_c_and_goes_on(attempts):
+    source = f"""
+export = subprocess.Popen({NEAT}, stdout=subprocess.PIPE)
+try:
+    export.stdout.readline(), ask()
+except KeyboardInterrupt:
+    pass
+export.terminate(), export.communicate(), post(export.returncode), IS_FIRST and os.kill(os.getpid(), 9), post("next")
+"""
+    attempts.write(PRELUDE + IS_FIRST + source.replace("ask()", "stop()"))
+    assert attempts.run(env={"STOP": ""}).code == -9
+    attempts.write(PRELUDE + IS_FIRST + "IS_FIRST = False" + source.replace("ask()", "stop()"))
+    attempts.finish(env={"STOP": ""})
+    assert attempts.notes() == ["0", "next"]
+
+
+def test_a_daemon_that_the_clean_up_has_ended_is_missed(attempts):
+    source = """
+import select
+pid = int(subprocess.check_output("setsid sleep 600 >/dev/null 2>&1 & echo $!", shell=True))
+try:
+    post(ask())
+finally:
+    IS_FIRST and (fd := os.pidfd_open(pid), os.kill(pid, signal.SIGTERM), select.select([fd], [], []))
+"""
+    stopped(attempts, source)
+    assert "left a process running, which is gone" in attempts.park() and not attempts.notes()
+
+
+@pytest.mark.parametrize("change", ["os.chmod('tool', 0o600)", "os.utime('tool', (1, 1))"])
+def test_a_clean_ups_change_of_attributes_parks_the_resume(attempts, change):
+    (attempts.cwd / "tool").touch()
+    stopped(attempts, f"try:\n    post(ask())\nfinally:\n    {change}")
+    assert "as it stopped" in attempts.park() and not attempts.notes()
+
+
+def test_that_of_a_file_which_it_has_made_is_taken_back_with_that(attempts):
+    (attempts.cwd / "tool").touch()
+    source = "import shutil\ntry:\n    ask(), print(os.listdir())\nfinally:\n    shutil.copy2('tool', 'copy')"
+    stopped(attempts, source)
+    assert attempts.finish() == "['tool']\n"
+
+
+def test_the_script_does_not_read_back_what_its_clean_up_wrote_to_an_open_file(attempts):
+    source = """
+with open("notes", "w") as file:
+    try:
+        print("question", file=file, flush=True)
+        print(ask(), file=file, flush=True)
+        print(open("notes").read().split())
+    finally:
+        print("--- the end of the notes ---", file=file)
+"""
+    stopped(attempts, source)
+    assert attempts.finish() == "['question', 'answer']\n"
+
+
+@pytest.mark.parametrize("rest", ["post('account'); child.kill()", "time.sleep(0); ticket.close()"])
+def test_the_rest_of_a_branch_is_not_skipped_for_its_stamp(attempts, rest):
+    source = f"""
+import posix, types
+child = ticket = types.SimpleNamespace(kill=int, close=lambda: post("account"))
+sleep = lambda: IS_FIRST and (time.sleep(0), posix.kill(posix.getpid(), 9))
+post("start")
+if not os.path.exists("stamp"):
+    open("stamp", "w").close()
+    sleep()
+    {rest}
+"""
+    attempts.write(PRELUDE + IS_FIRST + source)
+    assert attempts.run(env={"STOP": ""}).code == -9
+    attempts.finish()
+    assert attempts.notes() == ["start", "account"]
+
+
+SHARES = """
+db = connect()
+def job():
+    db.cursor().execute("insert into t values (1)"), begun.set(), IS_FIRST and stopped.wait()
+    try:
+        cursor.execute("insert into t values (2)"), db.autocommit or db.commit()
+    except driver.Error:
+        pass
+db.autocommit, cursor = {autocommit}, db.cursor()
+with ThreadPoolExecutor() as pool:
+    try:
+        with db:
+            future = pool.submit(job)
+            begun.wait(), stop(), future.result()
+    finally:
+        stopped.set()
+"""
+
+
+def test_a_statement_that_failed_on_the_connection_which_the_clean_up_closed_was_cut_short(trial):
+    run = trial("psycopg", PRELUDE + IS_FIRST + SHARES.format(autocommit=True))
+    assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2
+    assert "was cut short" in run.parks()
+    assert run.attempts.settle("--not-done", env=run.env).code == 0 and run.rows() == [1, 2]
+
+
+def test_a_commit_that_followed_the_clean_ups_rollback_parks_the_resume(trial):
+    run = trial("psycopg2", PRELUDE + IS_FIRST + SHARES.format(autocommit=False))
+    assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2
+    assert "[call-at-stop]" in run.parks() and run.rows() == [2]
