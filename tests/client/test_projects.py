@@ -222,7 +222,8 @@ def test_a_package_comes_from_the_index_that_the_project_names(write, submit, of
 def test_a_packages_pth_file_is_read_by_the_script_and_its_children(write, submit, tmp_path):
     with zipfile.ZipFile(build_wheel(tmp_path / "wheels", "hooked", ""), "a") as wheel:
         wheel.writestr("hooked.pth", "inner\n")
-        wheel.writestr("inner/deep.py", "print('found', flush=True)")
+        wheel.writestr("sitecustomize/__init__.py", "import sys\nsys.word = 'found'")
+        wheel.writestr("inner/deep.py", "import sys\nprint(sys.word, flush=True)")
     script = "import deep, subprocess, sys\nsubprocess.run([sys.executable, '-c', 'import deep'])"
     write({"requirements.txt": "hooked", "main.py": script})
     outcome = submit("main.py")

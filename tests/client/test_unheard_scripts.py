@@ -39,6 +39,7 @@ def test_each_command_refuses_until_the_operator_vouches_for_the_machine(cluster
     ):
         with pytest.raises(Conflict, match=r"far has not said .* cancel --force"):
             command()
+    assert client.cancel_all(state="queued", submitter=name) == []
     assert client.prune(0, states=["cancelled"], submitter=name) == {}
     assert scripts.cli("cancel", "--cluster", cluster.config, "--force", "--batch", name).code == 0
     assert client.prune(0, states=["cancelled"], submitter=name) == {"cancelled": 1}

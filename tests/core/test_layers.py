@@ -94,6 +94,7 @@ def test_the_step_engine_imports_no_adapter_and_nothing_that_does_io():
         "lookahead.core",
         "lookahead.record",
         "lookahead.process",
+        "lookahead.process.errors",
         "lookahead.process.threads",
         "lookahead.purity",
     }

@@ -131,6 +131,8 @@ class Desk:
         team: str | None = None,
         force: bool = False,
     ) -> list[str]:
+        if force and state:
+            raise Conflict("--force cannot go with --state, since it is about runs that are cancelled: name the runs")
         cancelled = []
         if state in (None, "queued"):
             cancelled = await self.batches.stop_matching(submitter, script, asked, team)
@@ -138,6 +140,7 @@ class Desk:
         self._host.check_soon()
         # Not only those: this request may be a repeat, which finds them cancelled.
         matching = await self._queue.matching(["cancelled"], submitter, script, team)
+        matching = cancelled if state == "queued" else matching
         await self._outcomes.actors.confirm_cancelled(matching, force)
         return cancelled
 

@@ -167,8 +167,10 @@ class Installer:
 
 def _add_site_hook(libraries: Path) -> None:
     if not libraries.is_symlink() and any(libraries.glob("*.pth")):
-        (libraries / "sitecustomize").mkdir()  # As a package, it comes before any module of that name beside it.
-        with open(libraries / "sitecustomize/__init__.py", "xb") as hook:
+        for theirs in libraries / "sitecustomize", libraries / "sitecustomize.py":
+            with suppress(FileNotFoundError):
+                theirs.rename(theirs.with_stem("_sitecustomize"))
+        with open(libraries / "sitecustomize.py", "xb") as hook:
             hook.write(Path(__file__).with_name("site_hook.py").read_bytes())
 
 

@@ -26,7 +26,7 @@ RunUv = Callable[[list[str], str, list[str]], Awaitable[None]]
 """Runs uv with these words, in this folder. It has to be able to change the folders that follow."""
 
 _OVERRIDES = "--overrides=../never"
-_EXPORT = "export", "--frozen", "--no-default-groups", "--no-emit-project", f"--no-emit-package={OWN_NAME}"
+_EXPORT = "export", "--frozen", "--no-dev", "--no-emit-project", f"--no-emit-package={OWN_NAME}"
 _LISTED, _LOCK = ".lookahead-requirements.txt", "pylock.lookahead.toml"
 
 
@@ -106,6 +106,8 @@ class Project:
             if self.is_locked:
                 locked = await self.requirements(run_uv)
                 await run_uv([*_EXPORT, "--no-editable", "--format=pylock.toml", f"-o{_LOCK}"], folder, writable)
+                lock = Path(folder, _LOCK)  # As with a list, each package says for itself which Python it needs.
+                lock.write_bytes(re.sub(rb"(?m)^requires-python = .*$", b"", read_output(lock), count=1))
                 await run_uv([*install, "-r", _LOCK], folder, writable)
                 if {*requirements} <= {*locked}:  # Or else a script has added its own, and uv keeps what is there.
                     return

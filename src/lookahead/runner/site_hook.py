@@ -4,14 +4,12 @@ import os
 import site
 import sys
 from importlib.machinery import PathFinder
-from importlib.util import module_from_spec, spec_from_file_location
+from importlib.util import module_from_spec
 
 if __name__ == "sitecustomize":
-    libraries = os.path.dirname(os.path.dirname(__file__))
-    site.addsitedir(libraries)
-    if os.path.isfile(beside := os.path.join(libraries, "sitecustomize.py")):
-        hidden = spec_from_file_location(__name__, beside)
-    else:
-        hidden = PathFinder.find_spec(__name__, [path for path in sys.path if path != libraries])
+    site.addsitedir(libraries := os.path.dirname(__file__))
+    elsewhere = [path for path in sys.path if path != libraries]
+    hidden = PathFinder.find_spec("_sitecustomize", [libraries]) or PathFinder.find_spec(__name__, elsewhere)
     if hidden and hidden.loader:
-        hidden.loader.exec_module(module_from_spec(hidden))
+        sys.modules[hidden.name] = module_from_spec(hidden)
+        hidden.loader.exec_module(sys.modules[hidden.name])
