@@ -12,11 +12,12 @@ Nine bugs had one cause: something other than the disk's own evidence decided wh
 
 | Option | Why not |
 |---|---|
-| Distrust every server that restarts | A primary that Patroni demotes for want of etcd would then need all three replicas. Only a crash, after which nobody knows how far the log went, has that cost. |
+| Distrust every server that restarts | A primary that Patroni demotes for want of etcd would then need all three replicas. After a crash, a primary needs only the standbys that it had then. |
 | Never pass over a disk whose log is ahead | A primary that loses its control file in a power cut is nearly always ahead by something unconfirmed, so one bad disk would stop the store. |
 | Tell want of memory by PostgreSQL's error | A failure to map shared memory has no code of its own. `postgres --check` takes 50 ms, and shows it. |
 | Find the log's end with `pg_waldump` | It stops at damage, as the server does, and opens no `.partial` file. |
 | A hung primary is one whose flushed position stays behind its inserted one | An idle server leaves an unfinished page unflushed. So a process must also be waiting on the log. |
 
 What is left: a server that is stopped on purpose keeps its trust if it gets back to where it was last seen, up to a second before.
-Damage within that last second, at that very stop, goes unseen unless the other replica with those commits votes.
+Damage within that last second, at that very stop, goes unseen unless the other replica with those commits votes. So does such damage at a
+crash, if an absent standby came, acknowledged those commits alone, and left again, all between two looks of the primary's node.

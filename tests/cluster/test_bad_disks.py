@@ -85,6 +85,19 @@ def test_a_primary_that_crashes_with_a_damaged_log_goes_through_the_gate(replica
     replicas.wait_until_ready()
 
 
+@pytest.mark.parametrize(
+    ("followers", "recovers_to", "standby_has", "passes"),
+    [(["store2"], 9, 9, True), (["store2"], 8, 9, False), (["store2"], 6, 6, False), (STORES[1:], 9, 9, False)],
+)
+async def test_a_crashed_primary_needs_only_the_standbys_it_had(tmp_path, followers, recovers_to, standby_has, passes):
+    config = layout.create(tmp_path)
+    await (node := StoreNode(config, config.node("store1"))).session.close()
+    node._reached = Position(1, 7)
+    node._note_followers(Replica("store1", primary=True, readers=tuple(followers)))
+    standby = Replica("store2", position=Position(1, standby_has), settled=True, trusted=True)
+    assert node._may_pass(Replica("store1", position=Position(1, recovers_to)), [standby]) == passes
+
+
 def test_an_etcd_that_was_founded_anew_does_not_vouch_for_a_deposed_primary(replicas):
     deposed, *others = replicas.roles()
     replicas.signal(signal.SIGSTOP, deposed)

@@ -31,7 +31,8 @@ select not pg_is_in_recovery(),
        (select status from pg_stat_wal_receiver),
        exists (select from pg_stat_database where checksum_failures > 0)
            or exists (select from {scrub.REPORTS}),
-       exists (select from pg_stat_activity where wait_event_type = 'IO' and wait_event ~* '^wal(write|sync|init)')
+       exists (select from pg_stat_activity where wait_event_type = 'IO' and wait_event ~* '^wal(write|sync|init)'),
+       array(select application_name from pg_stat_replication)
 """
 UNKNOWN_SOURCE = -1
 
@@ -324,7 +325,7 @@ class Postgres:
                 self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
             )
         # In this order, a promotion between the two cannot show a primary on its old timeline.
-        primary, replayed, waits_for, wanted, receiving, link, damaged, writing = (await self._rows(_STATE))[0]
+        primary, replayed, waits_for, wanted, receiving, link, damaged, writing, readers = (await self._rows(_STATE))[0]
         system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
         sources = {self._place(conninfo) for conninfo in (wanted or None, receiving) if conninfo is not None}
         return Replica(
@@ -336,6 +337,7 @@ class Postgres:
             primary=primary,
             damaged=damaged,
             writing=writing,
+            readers=tuple(readers),
             history=self._history(int(timeline)) if primary else {},
             system=int(system),
             source=None if primary or not sources else sources.pop() if len(sources) == 1 else UNKNOWN_SOURCE,

@@ -11,7 +11,7 @@ better one, whatever its length, and a primary below a promised timeline is depo
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -52,6 +52,7 @@ class Replica(msgspec.Struct, frozen=True):
     log_end: Position | None = None  # Read from its files, if its server does not start. It then follows nobody.
     suspects: dict[str, int] = {}  # How many of its copies from each other replica have gone wrong.
     writing: bool = False  # Its server is waiting for the disk to take some of its log.
+    readers: tuple[str, ...] = ()  # Whoever takes its log from it.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:
@@ -74,6 +75,16 @@ def holds_everything(me: Replica, others: Sequence[Replica]) -> bool:
     if len(others) < 2 or ("broken" in disks and "used" not in disks):
         return False
     return all(other.disk != "used" or _is_not_ahead(other, me) for other in others) and me.position is not None
+
+
+def lost_nothing(me: Replica, others: Sequence[Replica], reached: Position, followers: Collection[str]) -> bool:
+    """The gate for a primary whose server has crashed: it is back where it was last seen, and no standby is ahead.
+
+    Any later commit is on one of the `followers` that it had, so those must all be here with their memories.
+    """
+    present = {other.name for other in others if other.trusted}
+    is_ahead = (me.position or NOTHING) >= reached and all(_is_not_ahead(other, me) for other in others)
+    return is_ahead and present.issuperset(followers)
 
 
 def may_lead(me: Replica, voters: Sequence[Replica]) -> bool:

@@ -48,6 +48,8 @@ class StoreNode(Supervisor[Replica]):
         self._watching: asyncio.Task[None] | None = None  # It ends Patroni as soon as the server has ended.
         self._trusted = False
         self._reached = NOTHING  # A server that was stopped is trusted again only once it has got back here.
+        self._followers: set[str] | None = None  # If it led: the standbys that may have more than `_reached`.
+        self._led_at = 0.0
         self._failed_starts = 0  # In a row, and only those for which nothing but the disk's contents can be to blame.
         self._log_end: Position | None = None
         self._copied_from = ""  # Until that copy has been compared with the third replica.
@@ -85,6 +87,7 @@ class StoreNode(Supervisor[Replica]):
         is_believed = not self._doubts_indexes and time.monotonic() > self._mended_at + _MEND_AGAIN_SECONDS
         me = Replica(self.node.name) if empty else await self._postgres.read()
         self._reached, self._is_reported = max(self._reached, me.position or NOTHING), me.damaged
+        self._note_followers(me)
         me = replace(
             me,
             state=self.state,
@@ -108,6 +111,13 @@ class StoreNode(Supervisor[Replica]):
             ready=in_step and self.state in ("primary", "standby"),
             sees_primary=primary is not None,
         )
+
+    def _note_followers(self, me: Replica) -> None:
+        if me.primary:
+            self._followers = {peer.name for peer in self.peers if peer.name in me.readers}
+            self._led_at = time.monotonic()
+        if self._followers is not None:
+            self._followers.update(other.name for other in self.others())
 
     async def news_of(self, peer: Node) -> Replica | None:
         """Every run waits for the primary, so it counts as gone as soon as it is absent, as `core.presence` means."""
@@ -162,7 +172,7 @@ class StoreNode(Supervisor[Replica]):
         assert primary.position is not None
         if self._postgres.promised > primary.position.timeline:  # It has voted since this step began.
             return
-        source, self._log_end = self.config.node(primary.name), None
+        source, self._log_end, self._followers = self.config.node(primary.name), None, None
         if me.system not in (0, primary.system):
             self._postgres.follow(None)
             self.say(f"holds another database than {primary.name}: stop it and empty {self.node.data} to join")
@@ -238,12 +248,17 @@ class StoreNode(Supervisor[Replica]):
                 self._log_end = await asyncio.to_thread(log_files.last_record, self._postgres.pgdata / "pg_wal")
         if not self._postgres.empty and not self._postgres.started:
             await self._start_server(None)
-        elif me.position is not None and (me.trusted or rules.holds_everything(me, others)):
+        elif me.position is not None and self._may_pass(me, others):
             await self._admit(me, others)
         else:
             if me.disk != "empty":
                 self._postgres.follow(None)
             self.say(f"waiting for {self.absent() or 'a primary'}")
+
+    def _may_pass(self, me: Replica, others: list[Replica]) -> bool:
+        if me.trusted or rules.holds_everything(me, others):
+            return True
+        return self._followers is not None and rules.lost_nothing(me, others, self._reached, self._followers)
 
     async def _start_server(self, source: Node | None) -> None:
         self._trusted &= not self._postgres.has_crashed
@@ -263,6 +278,7 @@ class StoreNode(Supervisor[Replica]):
             return await self._inspect(me, others, gently=False)
         self._postgres.promise(rules.newest_timeline([me, *others]))
         self._trusted, self._reached, self._goal, self._rewound = True, me.position or NOTHING, None, 0
+        self._followers = None
         await self._key.announce_database(me.system)
         path = self.credentials.with_name("patroni.json")
         chosen = settings.patroni_settings(
@@ -410,6 +426,8 @@ class StoreNode(Supervisor[Replica]):
     async def _return_to_gate(self, reason: str) -> None:
         self.say(f"back at the gate: {reason}")
         self._trusted &= not self._postgres.has_crashed  # Nobody saw how far it had got.
+        if time.monotonic() > self._led_at + SILENCE:  # Nor who followed it at the end.
+            self._followers = None
         await asyncio.gather(programs.kill(self._patroni), self._postgres.stop())  # Either may hang on the disk.
         self._patroni = None
 
