@@ -1,0 +1,8 @@
+# Mysql init command is not judged
+
+- **Found by:** A model that tested the connectors
+- **How it showed:** A resume gives a MySQL session another value of a variable that `init_command` had computed, and commits rows with it. No park. `pymysql.connect(init_command="set @batch = uuid()")` (or `now()`), and a kill in a model call between two uses of it.
+- **Cause:** script/boundary/drivers/for_pymysql.py takes all of `connect` for a login, which `sql.log_in` makes again on each attempt. The statement in it is never classified, so one that writes would be repeated too.
+- **Fix:** None yet. There was no time for an attempt.
+- **Test:** `tests/reproductions/clients/mysql_init_command_is_not_judged.py`, expected to fail.
+- **Cost:** None measured.

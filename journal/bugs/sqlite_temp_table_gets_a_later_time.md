@@ -1,0 +1,8 @@
+# Sqlite temp table gets a later time
+
+- **Found by:** A model that tested the connectors
+- **How it showed:** A resume refills a temporary SQLite table with the present time, so a sweep by that time deletes the run's own rows, with no park. The script keeps `datetime('now')` in a temporary table of a database in a file, commits a row, and is killed in a model call. After the resume it deletes the rows that are older than that time.
+- **Cause:** script/files/databases/statements.py, `_redo_private` runs such statements again and checks only `uses_chance(sql)`. It neither sets the clock back, as `go_live` does, nor looks at the table's defaults.
+- **Fix:** None yet. There was no time for an attempt.
+- **Test:** `tests/reproductions/clients/sqlite_temp_table_gets_a_later_time.py`, expected to fail.
+- **Cost:** None measured.

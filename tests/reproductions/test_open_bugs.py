@@ -1,0 +1,28 @@
+"""Each script in the folders here shows an open bug on the real programs.
+
+It exits with 1 while the bug is there, 0 once it is gone, and 2 if this machine cannot run it. With `--control` it
+leaves the trigger out. The causes in their docstrings come from reading, and the fixes there are untried.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+BY_CHANCE = {"busy_thread_outlasts_tracer", "stall_locks_shared_sqlite_database", "cut_off_script_keeps_using_database"}
+SCRIPTS = [
+    pytest.param(path, id=path.stem, marks=pytest.mark.xfail(strict=path.stem not in BY_CHANCE, raises=AssertionError))
+    for path in sorted(Path(__file__).parent.glob("*/*.py"))
+    if "\nTrigger:" in path.read_text()
+]
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_the_bug_is_gone(script, scripts):
+    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+    done = subprocess.run([sys.executable, script], env=env, cwd=scripts.folder, capture_output=True, text=True)
+    if done.returncode not in (0, 1):
+        pytest.skip((done.stdout + done.stderr)[-300:])
+    assert done.returncode == 0, done.stdout
