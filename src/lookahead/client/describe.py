@@ -41,14 +41,13 @@ def trouble(run: Run, flags: str) -> str | None:
     from lookahead.report.summary import printable
 
     park, words = run.ending and run.ending.park, target(flags, run.id)
+    what = f"is parked at {park.line}" if park and park.line else "is parked"
     if not park:
         what = "failed" if run.state == "failed" else f"was {run.state}"
         remedy = f"`lookahead resume {words}` starts it again."
     elif park.key:
-        what = f"is parked at {park.line}"
         remedy = parking.remedy(run.id, park, tuple(shlex.split(flags))).lstrip()
     else:
-        what = f"is parked at {park.line}"
         remedy = f"Once the cause is removed, `lookahead resume {words}` starts it again."
     lines = ": ".join(filter(None, [f"run {run.id} {what}", reason_of(run)])).splitlines()
     if park and park.call_id and park.call_id not in park.reason:

@@ -96,11 +96,11 @@ _BEFORE = f"""
 SET LOCAL client_min_messages = warning;
 CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
 CREATE TEMPORARY TABLE replaced_volumes (id text COLLATE "C", until timestamptz) ON COMMIT DROP;
-CREATE TEMPORARY TABLE revoked_tokens (id text COLLATE "C") ON COMMIT DROP;
+CREATE TEMPORARY TABLE replaced_tokens (id text COLLATE "C", is_valid bool) ON COMMIT DROP;
 DO $$ BEGIN
     {_REFUSE}
     BEGIN
-        INSERT INTO revoked_tokens SELECT id FROM lookahead.tokens WHERE revoked IS NOT NULL;
+        INSERT INTO replaced_tokens SELECT id, revoked IS NULL FROM lookahead.tokens;
     EXCEPTION WHEN undefined_table OR data_corrupted OR index_corrupted THEN
     END;
     BEGIN
@@ -338,7 +338,9 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         Schema().program,
         memory.await_gateways([node.name for node in config.of_role("gateway")]),
         "DELETE FROM gateways",
-        "UPDATE tokens SET revoked = now() WHERE revoked IS NULL AND id IN (TABLE revoked_tokens)",
+        # A token that the replaced store knows nothing of may have been revoked in the time that the dump lacks.
+        "UPDATE tokens SET revoked = now() WHERE revoked IS NULL "
+        f"AND NOT coalesce((SELECT is_valid FROM replaced_tokens WHERE id = tokens.id), {is_whole})",
         "INSERT INTO volumes TABLE replaced_volumes ON CONFLICT DO NOTHING",
         # A later backup or the archive may name what was being written to the bucket, so it goes with its volume.
         f"DELETE FROM loose_objects WHERE starts_with(volume, '{Bucket.place}')",

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from lookahead.core.messages import Part
 from lookahead.dialects import bedrock
+from lookahead.dialects.dialect import listed, objects
 from lookahead.dialects.reader import decoder
 
 # Across the dialects, the fields that hold words or lead to them, in the order in which they are read.
@@ -34,9 +35,12 @@ def body_of(parts: Sequence[Part]) -> bytes:
 def answer_in(body: bytes) -> str:
     """Return what a model wrote, with the tools that it asked for, or nothing if the body is of no known form."""
     with suppress(RecursionError):
-        if (document := _parse(body)) is not None:
-            return "".join(_words(document)).strip()
-        return "".join(_streamed([_parse(line.removeprefix(b"data:")) for line in body.splitlines()])).strip()
+        document = _parse(body)
+        events = [_parse(line.removeprefix(b"data:")) for line in body.splitlines()] if document is None else document
+        if len(choices := _by_choice(listed(events), is_stream=not isinstance(document, dict))) > 1:
+            texts = ("".join(_words(pieces)).strip() for _, pieces in sorted(choices.items()))
+            return "\n\n".join(f"[answer {number}] {text}" for number, text in enumerate(texts, 1))
+        return "".join(_streamed(listed(events)) if document is None else _words(document)).strip()
     return ""
 
 
@@ -51,6 +55,16 @@ def prompt_in(body: bytes) -> str:
                 speaker = message.get("role", role) if isinstance(message, dict) else role
                 said.append(f"{speaker}: {''.join(_words(message)).strip() or json.dumps(message, ensure_ascii=False)}")
     return "\n".join(said) or body.decode(errors="replace")
+
+
+def _by_choice(events: list[object], is_stream: bool) -> dict[int, list[object]]:
+    """Sort the pieces of the several answers that one request may ask for. A stream mixes them."""
+    found: dict[int, list[object]] = {}
+    for event in objects(events):
+        for place, choice in enumerate(objects(event.get("choices") or event.get("candidates"))):
+            index = choice.get("index")
+            found.setdefault(index if is_stream and isinstance(index, int) else place, []).append(choice)
+    return found
 
 
 def _streamed(events: Sequence[object]) -> Iterator[str]:

@@ -3,19 +3,21 @@
 from __future__ import annotations
 
 import asyncio
+import errno
 import json
 import logging
 import random
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 
 import aiohttp
 from yarl import URL
 
 from lookahead.core import callback
-from lookahead.core.addresses import is_machines_own
+from lookahead.core.addresses import CLOSED_TO_TEAMS, address_of, is_open_to_teams
 from lookahead.core.callers import team_of
 from lookahead.store.callbacks import Callbacks, Report
 
@@ -33,7 +35,8 @@ async def deliver(store: Callbacks, leads: Callable[[], bool], is_local: bool) -
     A team's callback may go to the gateway's own machine only if the gateway `is_local`, and so serves no other.
     """
     sending: set[asyncio.Task[None]] = set()
-    async with _session(False) as anywhere, _session(not is_local) as for_teams, asyncio.TaskGroup() as group:
+    is_open = partial(may_call_back, is_local=is_local)
+    async with _session(bool) as anywhere, _session(is_open) as for_teams, asyncio.TaskGroup() as group:
         while True:
             await asyncio.sleep(_LOOK_SECONDS)
             if not leads():
@@ -48,10 +51,15 @@ async def deliver(store: Callbacks, leads: Callable[[], bool], is_local: bool) -
                 log.exception("the callbacks could not be read")
 
 
-def _session(is_outward_only: bool) -> aiohttp.ClientSession:
+def may_call_back(host: str, is_local: bool) -> bool:
+    """Tell whether a team's callback may go to this IP address."""
+    return is_open_to_teams(host) or bool(is_local and (address := address_of(host)) and address.is_loopback)
+
+
+def _session(is_open: Callable[[str], bool]) -> aiohttp.ClientSession:
     def open_socket(target: aiohttp.AddrInfoType) -> socket.socket:
-        if is_outward_only and is_machines_own(target[4][0]):
-            raise PermissionError("a team's callback cannot reach the machine of a gateway")
+        if not is_open(target[4][0]):
+            raise PermissionError(errno.EACCES, CLOSED_TO_TEAMS)
         return socket.socket(*target[:3])
 
     return aiohttp.ClientSession(
@@ -87,4 +95,4 @@ async def _post(session: aiohttp.ClientSession, report: Report) -> tuple[int, st
         async with session.post(address, data=body, headers=headers, allow_redirects=False) as answer:
             return answer.status, f"the answer had status {answer.status}"
     except Exception as error:  # An odd address can raise almost anything.
-        return 0, f"it met a {type(error).__name__}"
+        return 0, CLOSED_TO_TEAMS if CLOSED_TO_TEAMS in str(error) else f"it met a {type(error).__name__}"

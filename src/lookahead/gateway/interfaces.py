@@ -54,6 +54,7 @@ class FlightOwner(Protocol[F]):
 
     # How it has fared so far.
     waited: float
+    track: tuple[int, ...]
     budget_wait: float
     rate_seconds_before: float
     behind_guess: bool

@@ -15,6 +15,7 @@ from lookahead.core.messages import Output, Part, Trail
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.saver import Draft
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
+from lookahead.store.headway import Headway
 from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, trail_row
 
 _HELD_BYTES = 64 << 10
@@ -40,6 +41,7 @@ class Recorder:
         self._rows: list[Row] = []
         self._trail_start = 0
         self._spans: list[Span] = []
+        self._headway = Headway()
         self._span_rows = 0
         self._span_timer: asyncio.TimerHandle | None = None
 
@@ -117,6 +119,7 @@ class Recorder:
     def span(self, span: Span, is_urgent: bool = False) -> None:
         """Count a span and record it. One that `is_urgent` has no result that would keep it, so it is saved soon."""
         self._hub.count(self._run, span)
+        self._hub.saved_seconds += self._headway.add(span)
         self.add_spans([span])
         if is_urgent:
             self.save_spans()

@@ -573,8 +573,12 @@ class Quota(Generic[H]):
         return bool(self._asking or self._joining or self._hoping)
 
     def is_short_of_rate(self) -> bool:
-        """After a step, whether a needed call waits though a slot is free."""
-        return bool(self._asking) and (self.limit.slots is None or self._busy < self.limit.slots)
+        """After a step, whether a needed call or a new run waits for a rate, so that a free slot would not help it."""
+        if not self._has_rates():
+            return False
+        if self._asking:
+            return bool(self._rates.lacking(self._claims[self._asking.best()].weight))
+        return bool(self._joining) and (self.limit.slots is None or self._committed() < self.limit.slots)
 
     def may_be_overdrawn(self, now: float, but: H | None = None) -> bool:
         """Tell whether other calls may have used more of a limit on tokens than was set aside for them."""

@@ -10,9 +10,10 @@ from itertools import accumulate
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.core import misses
-from lookahead.core.quotas import base_of
+from lookahead.core.quotas import base_of, rated
 from lookahead.quota.limit import RATES
 from lookahead.report.summary import blocked, length, plural, reached_at, used
+from lookahead.store.record import RUNNER_LOST
 from lookahead.transport.routes import MODELS
 
 if TYPE_CHECKING:
@@ -31,6 +32,8 @@ HEADINGS = {
     "ahead": "Reads sent ahead of a write, to find the calls that follow",
     "cut": "Early calls that were unused when the run stopped",
     "failed": "Early calls that failed",
+    "lost": "Calls that were lost with a runner",
+    "budget": "Waits for the team's budget",
     "cache": "Early calls that missed the prompt cache",
     "quota": "Waits for quota",
     "local": "Local work and sleeps, which run in order",
@@ -40,7 +43,7 @@ HEADINGS = {
     "chain": "Calls that came first, needed an earlier result, or lay behind an unlikely branch",
 }
 
-_CALL_TIME = ("wrong", "ahead", "cut", "failed", "cache")
+_CALL_TIME = ("wrong", "ahead", "cut", "failed", "lost", "cache")
 """The kinds whose seconds the script did not wait for."""
 _KINDS = {
     **dict.fromkeys((misses.FIRST, misses.CHAIN, misses.UNLIKELY, misses.EFFECT, misses.COMPUTING), "chain"),
@@ -95,11 +98,13 @@ def findings(
     `whole` says that the script ran to its end, and `times` are those at which it was submitted and ended. It spent
     `queued` seconds in a cluster's queue.
     """
+    settings = settings and _as_they_were(settings, spans)
     late = [span for span in spans if span.fate == "needed" and not span.effect]
     crowded_out = _crowded_out(spans)
     missed = [span for span in late if span.key not in crowded_out]
     found = [*_effects(spans, settings), *_waste(spans, whole), *_cache_misses(spans), *_quota(spans, settings)]
     found += _held_back([span for span in late if span.key in crowded_out], spans, settings)
+    found += _budget(spans)
     if queued >= _LEAST_QUEUED_SECONDS:
         found.append(_queue(queued, spans, settings))
     if not resumed:  # The pause between two attempts would pass for work.
@@ -117,6 +122,17 @@ def findings(
     if settings:
         found += _idle_settings(spans, settings)
     return _dearest_first(found)
+
+
+def _as_they_were(settings: Settings, spans: Sequence[Span]) -> Settings:
+    """A cluster's quotas may have been changed since the run, whose spans say what they were."""
+    limits = {span.quota: span.limits for span in spans if span.quota and span.limits}
+    slots = {**settings.quotas, **{name: sizes[0] for name, sizes in limits.items()}}
+    rates = {**settings.rates, **{name: rated(*(size or None for size in sizes[1:])) for name, sizes in limits.items()}}
+    return settings._replace(
+        quotas={name: size for name, size in slots.items() if size},
+        rates={name: sizes for name, sizes in rates.items() if any(sizes)},
+    )
 
 
 def _dearest_first(found: list[Finding]) -> list[Finding]:
@@ -237,7 +253,9 @@ def _held_by_gateway(
     if calls <= 0 or seconds < _SLOW_SECONDS:
         return
     what = f"{there[0].tool}: {_waited(seconds, calls)} that the shadow had found"
-    if quota in notes.get("waste_limited", ()):
+    if any(span.budget_wait >= _LEAST_QUEUED_SECONDS for span in there):
+        yield Finding("budget", miss.line, seconds, f"{what}; the team's budget had no room for guesses")
+    elif quota in notes.get("waste_limited", ()):
         remedy = "To trade more wasted calls for time, raise --max-waste."
         yield Finding("limit", miss.line, seconds, f"{what}; guesses had reached the limit on waste", remedy)
     elif 2 * len(reported) > calls or _was_filled(quota, spans, settings):
@@ -356,7 +374,10 @@ def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
         )
         remedy = "To spend less on guesses, lower --max-waste, or decide the branch above this call sooner."
         yield Finding("wrong" if whole else "cut", group[0].line, seconds, what, remedy if whole else "")
-    for group in _grouped(span for span in spans if span.fate == "failed"):
+    for group in _grouped(span for span in spans if span.fate == "failed" and span.error == RUNNER_LOST):
+        what = f"{group[0].tool}: its runner was lost or cut off during {plural(len(group), 'call')}"
+        yield Finding("lost", group[0].line, sum(map(length, group)), what)
+    for group in _grouped(span for span in spans if span.fate == "failed" and span.error != RUNNER_LOST):
         what = (
             f"{group[0].tool}: the server refused or dropped {plural(len(group), 'early call')}, unseen by the script"
         )
@@ -385,6 +406,13 @@ def _quota(spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding
         yield Finding("quota", group[0].line, seconds, f"{group[0].tool}: {what}", remedy)
 
 
+def _budget(spans: Sequence[Span]) -> Iterator[Finding]:
+    for group in _grouped(span for span in spans if span.budget_wait >= _LEAST_QUEUED_SECONDS):
+        seconds = sum(span.budget_wait for span in group)
+        what = f"{group[0].tool}: {plural(len(group), 'call')} waited {seconds:.1f} s for the team's budget"
+        yield Finding("budget", group[0].line, seconds, what, "An operator can raise that with `cluster team set`.")
+
+
 def _held_back(late: Sequence[Span], spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding]:
     """Name the calls that the shadow had found, and that would have started early under a larger quota."""
     for group in _grouped(late, lambda span: (span.line, span.quota)):
@@ -396,9 +424,12 @@ def _held_back(late: Sequence[Span], spans: Sequence[Span], settings: Settings |
 def _queue(seconds: float, spans: Sequence[Span], settings: Settings | None) -> Finding:
     """The queue does not record why a run stayed in it, so the quota is named if the run then found it full."""
     what = f"it waited {seconds:.1f} s in the queue, where runs stay while a quota or every runner is full"
+    if any(span.budget_wait >= _LEAST_QUEUED_SECONDS for span in spans):
+        return Finding("queue", "", seconds, f"{what}, or their team's budget is spent, as this run found it")
     held_up = [span for span in spans if span.quota and (span.waited >= _SLOW_SECONDS or span.was_held_back)]
     if not held_up:
-        return Finding("queue", "", seconds, what, "Raise the quota, add runners, or submit with a higher --priority.")
+        remedy = "Raise the quota, add runners, or submit with a higher --priority."
+        return Finding("queue", "", seconds, f"{what}, or their team's budget is spent", remedy)
     quota = max(held_up, key=lambda span: span.waited).quota
     remedy = f"{_limit(quota, spans, settings)[1]} Or submit with a higher --priority."
     return Finding("queue", "", seconds, f"{what}; once it ran, it found the quota {quota} full", remedy)

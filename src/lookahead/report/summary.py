@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from lookahead.core.limits import PASSED
 from lookahead.store.base import Kind
+from lookahead.store.headway import Headway
 
 if TYPE_CHECKING:
     from lookahead.store.base import Ending, Run
@@ -78,7 +79,7 @@ def printable(text: str) -> str:
 
 class Summary(NamedTuple):
     seconds: float
-    saved: float  # The time that the script would have waited for its early calls, and did not.
+    saved: float  # By how much a plain run would have been longer: see `store.headway`.
     calls: int
     early: int
     wasted: int
@@ -129,7 +130,7 @@ def summarise(spans: Sequence[Span], seconds: float) -> Summary:
     wasted = sum(length(span) for span in paid if not used(span))
     return Summary(
         seconds,
-        saved=sum(length(span) - blocked(span) for span in consumed),
+        saved=sum(map(Headway().add, sorted(consumed, key=reached_at))),
         calls=len(consumed),
         early=sum(span.fate == "early" for span in spans),
         wasted=len(spans) - len(consumed),

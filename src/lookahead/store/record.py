@@ -55,6 +55,7 @@ class Span(NamedTuple):
     was_held_back: bool = False  # It had been guessed, and its quota had no room to send it early.
     budget_wait: float = 0.0  # Seconds that the script waited for its team's budget. They are not in `waited`.
     limits: tuple[int, ...] = ()  # Its quota's slots and `RATES` at the time, with 0 for none.
+    track: tuple[int, ...] = ()  # As in `Need`.
 
 
 def span_of(made: Made) -> Span:

@@ -7,6 +7,9 @@ from collections.abc import Sequence
 from itertools import product
 from typing import Any, NamedTuple
 
+from psycopg.sql import Literal
+
+from lookahead.core.callers import prefix_of
 from lookahead.store.base import Run
 from lookahead.store.cipher import Cipher
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
@@ -82,6 +85,19 @@ def _wanted(query: Query, cipher: Cipher) -> str:
     return " & ".join(_terms(query, cipher))
 
 
+def _beyond_prefix(query: Query, cipher: Cipher) -> str:
+    """Return SQL that leaves out the runs which match only by their team's prefix. That is indexed with their ids."""
+    prefix, conditions = prefix_of(query.team or ""), []
+    for word in _words(query.text) if query.field in ("", "id") else ():
+        if any(hidden.startswith(word) for hidden in _words(prefix)):
+            choices = [f"substr(id, {len(prefix) + 1}) ~* '(^|[^[:alnum:]]){word}'"]
+            if not query.field:
+                others = " | ".join(f"'{form}':*" for field in FIELDS[1:] for form in _forms(field, word, cipher))
+                choices.append(f"(SELECT words @@ {Literal(others).as_string()}::tsquery FROM words WHERE run = id)")
+            conditions.append(f" AND ({' OR '.join(choices)})")
+    return "".join(conditions)
+
+
 def _ordered(query: Query, source: str, limit: int) -> str:
     """The `id` and the sort `value` of the first rows of `source` after the cursor."""
     way, sign = ("DESC", "<") if query.order in ("newest", "longest") else ("ASC", ">")
@@ -115,7 +131,8 @@ class Search:
             found = await self._read(query, _ordered(query, "runs", size + 1), size)
         else:
             # PostgreSQL cannot tell how common a prefix is, and either plan takes seconds when it guesses wrong.
-            match = "(SELECT words @@ %(wanted)s::tsquery FROM words WHERE run = id)"
+            own = _beyond_prefix(query, self._cipher)
+            match = f"(SELECT words @@ %(wanted)s::tsquery FROM words WHERE run = id){own}"
             found = []
             for reach in _NEARBY, _FURTHER * _NEARBY:
                 nearby = f"SELECT * FROM ({_ordered(query, 'runs', reach)}) nearby WHERE {match}"
@@ -123,12 +140,12 @@ class Search:
                 if not size / _FURTHER < len(found) <= size:
                     break
             if len(found) <= size:
-                matches = """(
+                matches = f"""(
                     SELECT id, state, submitted, ended, team FROM runs
                     WHERE id = ANY (ARRAY(
                         SELECT run FROM (SELECT * FROM words WHERE words @@ %(rare)s::tsquery OFFSET 0) indexed
                         WHERE words @@ %(wanted)s::tsquery
-                    )) OFFSET 0
+                    )){own} OFFSET 0
                 ) matches"""
                 found = await self._read(query, _ordered(query, matches, size + 1), size, await self._rare(query))
         if len(found) <= size:

@@ -16,7 +16,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
 from typing import Any, TypeVar
 
-from lookahead.core.addresses import is_machines_own
+from lookahead.core.addresses import CLOSED_TO_TEAMS, is_open_to_teams
 from lookahead.core.messages import Failure, Request
 from lookahead.transport import failures
 from lookahead.transport.http1 import Server
@@ -146,8 +146,8 @@ async def _race(server: Server, addresses: list[Address], stagger: float) -> soc
 async def _open(server: Server, address: Address, limit: Limit) -> socket.socket:
     connection = socket.socket(address[0], socket.SOCK_STREAM)
     try:
-        if server.is_outward_only and is_machines_own(address[1][0]):
-            raise PermissionError(errno.EACCES, "a team's run cannot reach the machine of its gateway")
+        if server.is_outward_only and not is_open_to_teams(address[1][0]):
+            raise PermissionError(errno.EACCES, CLOSED_TO_TEAMS)
         connection.setblocking(False)
         for option in (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), *server.options:
             connection.setsockopt(*option)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import hmac
 import re
+import secrets
 import time
 
 from aiohttp import web
@@ -18,15 +19,15 @@ from lookahead.gateway import access
 from lookahead.gateway.api import waiting_for_store
 from lookahead.gateway.tokens import Tokens
 from lookahead.web.render import VIEWER, page
+from lookahead.web.sign_outs import SESSION_SECONDS, SignOuts
 
-_SESSION_SECONDS = 12 * 3600
 _STORE_SECONDS = 10.0
 _GUARDED_ELSEWHERE = r"\S+ /(api|v1)/"  # These ask the same table, and refuse in their own formats.
 
 
 class Access:
-    def __init__(self, config: Config, tokens: Tokens) -> None:
-        self._config, self._tokens = config, tokens
+    def __init__(self, config: Config, tokens: Tokens, sign_outs: SignOuts) -> None:
+        self._config, self._tokens, self._sign_outs = config, tokens, sign_outs
         # Browsers share cookies between ports, so clusters on one machine need different names.
         self._cookie = f"lookahead-{config.key('cookie name').hex()[:8]}"
         self._authority = tls.authority(config).encode()
@@ -66,12 +67,15 @@ class Access:
         if caller is None or not access.allows(caller, "GET /"):
             return _form(target, wrong=True)
         response = web.Response(status=303, headers={"Location": target})
-        ticket = self._ticket(f"{int(time.time()) + _SESSION_SECONDS}-{caller.token}")
+        ticket = self._ticket(f"{int(time.time()) + SESSION_SECONDS}-{caller.token}-{secrets.token_hex(8)}")
         response.set_cookie(self._cookie, ticket, httponly=True, samesite="Strict", secure=self._config.tls)
         return response
 
     async def log_out(self, request: web.Request) -> web.Response:
         response = web.Response(status=303, headers={"Location": "/"})
+        if (session := self._session_of(request)) and not await self._sign_outs.add(session):
+            text = "This browser is signed out. Other gateways accept a copy of its cookie until the store is back."
+            response = web.Response(status=503, text=text)
         response.del_cookie(self._cookie)
         return response
 
@@ -90,11 +94,16 @@ class Access:
     def has_secret(self, request: web.Request) -> bool:
         return _equal(access.credential_of(request), self._config.secret)
 
-    async def _signed_in(self, request: web.Request) -> Caller | None:
+    def _session_of(self, request: web.Request) -> str:
+        """Return what the request's cookie says, if this cluster has signed that."""
         ticket = request.cookies.get(self._cookie, "")
         session = ticket.partition(".")[0]
-        expiry, _, token_id = session.partition("-")
-        if not (session.isascii() and _equal(ticket, self._ticket(session)) and int(expiry) > time.time()):
+        return session if session.isascii() and _equal(ticket, self._ticket(session)) else ""
+
+    async def _signed_in(self, request: web.Request) -> Caller | None:
+        session = self._session_of(request)
+        expiry, token_id, *_ = f"{session}-".split("-")
+        if not session or int(expiry) <= time.time() or await self._sign_outs.has_ended(session, int(expiry)):
             return None
         if not token_id:
             return OPERATOR
@@ -102,7 +111,7 @@ class Access:
         return holder[1] if holder else None
 
     def _ticket(self, session: str) -> str:
-        """Sign an expiry and a token's id. The ticket is good for viewing pages, and cannot submit a run."""
+        """Sign an expiry, a token's id and a nonce. The ticket is good for viewing pages, and cannot submit a run."""
         return f"{session}.{self._config.key(f'web session {session}').hex()}"
 
 

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from lookahead.gateway.desk import Desk
-from lookahead.report.summary import blocked, length, used
+from lookahead.report.summary import length, used
 from lookahead.store.history import LEVELS, STEPS, History
 from lookahead.store.record import Span
 from lookahead.store.search import Search
@@ -77,11 +77,10 @@ class Activity:
         self._calls["quota_waited_seconds"] += span.waited
         if used(span):
             self._calls["used_calls"] += 1
-            self._calls["saved_seconds"] += length(span) - blocked(span)
 
     def totals(self) -> dict[str, float]:
         """Since this gateway started."""
-        known = {**self._calls, **self._desk.totals()}
+        known = {**self._calls, **self._desk.totals(), "saved_seconds": self._desk.hub.saved_seconds}
         return {name: known.get(name, 0.0) for name in TOTALS}
 
     async def run(self) -> None:

@@ -24,6 +24,7 @@ from lookahead.web.fleet import Fleet
 from lookahead.web.metrics import Metrics
 from lookahead.web.pages import Pages
 from lookahead.web.render import static
+from lookahead.web.sign_outs import SignOuts
 
 _LAST_SAVE_SECONDS = 0.5
 
@@ -35,7 +36,8 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
         activity = Activity(desk, history, search, fleet)
         metrics = Metrics(desk, fleet, history, activity)
         pages = Pages(config, gateway, desk, fleet, history, search)
-        access = Access(config, desk.tokens)
+        sign_outs = SignOuts(desk.store.primary)
+        access = Access(config, desk.tokens, sign_outs)
         observers: list[Callable[[str, Span], None]] = [metrics.observe, activity.observe]
         traces = None
         if any(os.environ.get(f"OTEL_EXPORTER_OTLP_{kind}ENDPOINT") for kind in ("", "TRACES_")):
@@ -63,9 +65,10 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
             response.headers["Server"] = "lookahead"
 
         async def lifetime(app: web.Application) -> AsyncIterator[None]:
-            counting = asyncio.create_task(activity.run())
+            counting, reading = asyncio.create_task(activity.run()), asyncio.create_task(sign_outs.keep())
             yield
             counting.cancel()
+            reading.cancel()
             with suppress(TimeoutError):
                 await asyncio.wait_for(activity.save_now(), _LAST_SAVE_SECONDS)
             await session.close()

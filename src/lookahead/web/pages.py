@@ -85,11 +85,12 @@ class Pages:
 
     async def overview(self, request: web.Request) -> web.Response:
         starts = starts_of(window := _choice(request, "window", list(WINDOWS), "1h"), time.time())
-        backlog, drawn, batches, series = None, [], [], []
+        backlog, waiting_rows, drawn, batches, series = None, 0, [], [], []
         team = VIEWER.get().only_team  # A team is shown nothing of the fleet.
         nodes, quotas = ([], []) if team else (await self._fleet.nodes(), self._desk.quotas())
         with suppress(StoreIsDown):
             backlog = await self._read(self._history.backlog(team))
+            waiting_rows = await self._read(self._recent.waiting_rows(team))
             if not team:
                 drawn = plots_of(await self._read(self._history.activity(starts.start, starts.step)), starts)
             batches = await self._read(self._follower.batches(_MOST_BATCHES))
@@ -100,6 +101,7 @@ class Pages:
             windows=WINDOWS,
             starts=starts,
             backlog=backlog,
+            waiting_rows=waiting_rows,
             batches=batches,
             series=series,
             most=_MOST_BATCHES,

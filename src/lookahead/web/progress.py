@@ -41,6 +41,7 @@ class Progress(NamedTuple):
     counts: Mapping[str, int]  # Its runs, by outcome.
     size: int
     ended_lately: int
+    resumed: float = 0.0  # The time before this says nothing of its pace.
 
     @property
     def left(self) -> int:
@@ -59,7 +60,7 @@ class Progress(NamedTuple):
         """Estimate the time to its end. That is None unless it is running, and some run has ended lately."""
         if not (self.left and self.ended_lately):
             return None
-        return self.left * min(_PACE_SECONDS, now - self.submitted) / self.ended_lately
+        return self.left * min(_PACE_SECONDS, now - max(self.submitted, self.resumed)) / self.ended_lately
 
 
 def series_of(runs: Iterable[Run], now: float) -> list[Progress]:
@@ -107,7 +108,7 @@ class Follower:
             name = VIEWER.get().shown(batch.name)
             link = "/batch?" + urlencode({"name": name})
             facts = batch.submitter, batch.submitted, batch.state, batch.counts, batch.size
-            found.append(Progress(name, link, *facts, lately.get(batch.name, 0)))
+            found.append(Progress(name, link, *facts, *lately.get(batch.name, (0, 0.0))))
         return found
 
     async def series(self) -> list[Progress]:

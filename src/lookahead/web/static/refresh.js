@@ -51,6 +51,8 @@ async function refresh() {
   const main = document.querySelector("main"), fresh = page.querySelector("main");
   if (!fresh) throw new Error(response.statusText);
   if (response.status === 503 && document.title !== page.title) return warn("The store is not answering.");
+  const [shown, signedIn] = [document, page].map(it => it.getElementById("viewer")?.textContent);
+  if (signedIn && signedIn !== shown) return location.reload();  // Another tab has signed in as someone else.
   const focused = document.activeElement;
   update(main, fresh);
   if (focused !== document.activeElement && focused?.isConnected) focused.focus({preventScroll: true});  // It has moved.
