@@ -134,3 +134,17 @@ ask("in the script")
     client.run(script(text), env=sim.env("forking"))
     wait_until(lambda: counted(client, "calls"), 60)
     assert counted(client, "calls") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a team's script shares its runner's network")
+def test_a_teams_script_has_no_connection_that_no_node_sees(cluster, script, sim):
+    text = """
+import subprocess, sys
+send = f"import urllib.request as u; u.urlopen(u.Request({URL!r}, {body('unseen')!r}, {HEADERS!r})).read()"
+subprocess.run([sys.executable, "-I", "-S", "-c", send])
+ask("seen")
+"""
+    client = Team(cluster, "unseen").client
+    client.run(script(text), env=sim.env("unseen"))
+    wait_until(lambda: counted(client, "calls"), 60)
+    assert counted(client, "calls") == len(sim.log("unseen"))

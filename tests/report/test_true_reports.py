@@ -66,5 +66,5 @@ def test_a_park_for_a_wrong_settlement_names_the_line_that_raised(scripts):
     )
     scripts.cli("run", "--run-id=r", script)
     scripts.cli("resume", "r")
-    said = scripts.cli("settle", "r", "--done", "--value=1").stderr + scripts.cli("resume", "r").stderr
+    said = scripts.cli("settle", "r", "--done", "--value=1", "--wait").stderr
     assert ".py:4: the script raised TypeError" in said

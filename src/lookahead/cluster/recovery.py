@@ -41,7 +41,10 @@ _DEEDS = f"""
 """
 _BACKUP = "backup"  # The scratch server's second database.
 _REPLACED = "lookahead-replaced-{}.backup"
-_SETTLE = "Unfinished runs are parked until you settle them, and unfinished batches are stopped."
+_SETTLE = (
+    "Unfinished runs are parked until you settle them, and unfinished batches are stopped. "
+    "Tokens that the replaced store did not have are revoked."
+)
 
 
 class Restore:

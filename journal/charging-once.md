@@ -1,0 +1,21 @@
+# Charging each call once, for what its server stated
+
+## What is read
+
+Usage and endings were found by searching an answer's bytes, so anything that a model wrote could pass for them. Now every event is parsed.
+Usage is read only from known places, since a count that is missed falls back on an estimate. Endings are read from everywhere but the model's own
+content, since a failure that is missed would pass half an answer off as whole.
+
+## Who charges
+
+A try that a runner sends outlives its gateway. A gateway that lets go of one cannot know whether another will go on with it.
+
+| Option, from reading | Why it fails |
+|---|---|
+| The last gateway charges, as before | After a cancel there is none, and a paused one thinks that it is the last. |
+| The gateway that ordered the try charges | A killed one charges nothing, and one that drains has only estimates. |
+| Only the run's owner charges | A cancel fences the owner too. |
+| The store keeps a row for every try | It is exact, but adds a row to each call. |
+
+So only the tries in doubt get a row: those whose end this gateway has not saved as the run's owner, and those that it has adopted. The first charge
+counts, and one for a whole answer replaces an estimate. During a rolling upgrade, a try that moves to or through an older node has no name, and may be charged its estimate too.
