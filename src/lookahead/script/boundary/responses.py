@@ -401,6 +401,7 @@ class Response:
             request._replace(is_paced=True) if relayed else None,
             bool(self._step.write),
             self._visit.call_id(),
+            track=self._steps.strands.current().track,
         )
         if call.quota in parts.tools.limited:
             need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))

@@ -52,7 +52,8 @@ class Slot:
             self._liaison.link.slot_waits.begin(self._liaison.steps.strands.current(), key)
         need = Need(key, self._call, None, reading=idle_slots.reading(self._call.quota))
         will_request = self._habits.http and not (self.has_sent or self._habits.has_strayed)
-        self._liaison.link.send(need._replace(will_request=will_request))
+        track = self._liaison.steps.strands.current().track
+        self._liaison.link.send(need._replace(will_request=will_request, track=track))
 
     def line_up(self, name: str, rank: float) -> None:
         self._name, self.rank = name, inf if self.has_sent else rank
