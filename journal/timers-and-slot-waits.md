@@ -15,5 +15,8 @@ A stall holds every timer and starts it again. That rule cannot serve a full quo
 A timer goes off regardless once a call that it covers has been at its server for its whole length. For a future or a thread, only that one's calls
 decide, if it has any. For a queue or an event nothing says which call is meant, so a long call can still let a timer go off for one that waits.
 
+Counting all offspring for every timer let a grader pass a solution that was too slow. So where the stack shows what the setter waits for,
+only that counts. It also stopped heartbeats. A bound on the hold would bring the false timeouts back, so a loop's shape tells a period from a deadline.
+
 A deadline by the clock cannot be held. `overdue.py` parks a second try after a wait for a slot only if it equals the first, since a main
 thread that calls a model beside a pool has the same shape as a retry with other arguments. A read that is late by the clock stays a known issue.

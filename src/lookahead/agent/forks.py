@@ -97,7 +97,7 @@ class Forks:
                             self._to_gateway(message)
                             self._lend()
                         elif type(message) is Leave:
-                            self._leave(message.key)
+                            self._leave(message.key, message.unused)
                         elif type(message) is Heard and message.part.key in self._granted:
                             self._to_gateway(message)
                         else:
@@ -124,9 +124,9 @@ class Forks:
                     self._grant(self._granted[slot]._replace(key=key))
                     break
 
-    def _leave(self, key: str) -> None:
+    def _leave(self, key: str, unused: bool = False) -> None:
         if key in self._askers and key not in self._loans:
-            self._to_gateway(Leave(key))
+            self._to_gateway(Leave(key, unused=unused))
         self._forget(key)
 
     def _forget(self, key: str) -> None:

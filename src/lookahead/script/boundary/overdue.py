@@ -208,9 +208,7 @@ class Overdue:
         effect = _current.get()
         if not effect or (since := effect.deadline_from) is None:
             return False
-        if not (
-            self._has_lost_time(since) or (self._tries.count_equals(effect.step.asked) > 1 and self._has_queued(since))
-        ):
+        if not (self._has_lost_time(since) or (self._tries.is_repeat(effect.step.asked) and self._has_queued(since))):
             return False
         self._gateway.link.wait(bool, monotonic() + _QUIET)  # The first try may be only about to leave.
         for other in waiting.copy():

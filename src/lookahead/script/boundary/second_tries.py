@@ -36,6 +36,7 @@ class _Request:
         self.reached_at = monotonic()
         self.answered_at = _NEVER if is_new else self.reached_at
         self.is_given_up = False
+        self.is_sample = False  # It was set going beside an equal one, with no look at the time to explain that.
         self.watchers: set[int] = set()  # Those who read a clock before its answer, and have sent nothing since.
 
 
@@ -80,11 +81,15 @@ class SecondTries:
         ]
         for old in self._requests:
             old.watchers.discard(new.strand)
+            if old.asked == new.asked and new.strand not in (old.strand, *old.supervisors):
+                new.is_sample |= old.is_sample or (not starts and new.strand_began < old.answered_at)
         self._requests.append(new)
         return min(starts, default=None)
 
-    def count_equals(self, asked: str) -> int:
-        return sum(request.asked == asked for request in self._requests.copy())
+    def is_repeat(self, asked: str) -> bool:
+        """Tell whether this has been asked before, by a script that does not ask it several times at once anyway."""
+        equals = [request for request in self._requests.copy() if request.asked == asked]
+        return len(equals) > 1 and not any(request.is_sample for request in equals)
 
     def _repeats(self, watcher: int, first: _Request, second: _Request) -> bool:
         """Tell whether the `watcher` strand's look at the time may have made it repeat `first` as `second`."""

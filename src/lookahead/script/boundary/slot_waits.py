@@ -1,8 +1,8 @@
 """Keeps a call's wait for a slot, a rate or a provider's pause off the timers that may be timing that call.
 
-A timer covers the calls of the strand that set it, and of the strands which that one has started. It is owed the most
-that any chain of those, one after another, has waited. To stop it while any call waits would never end a script that
-keeps more calls going than it has slots, for a set time.
+A timer covers the calls of the strand that set it, and of those of its offspring that it may be waiting for. It is owed
+the most that any chain of those, one after another, has waited. To stop it while any call waits would never end a
+script that keeps more calls going than it has slots, for a set time.
 
 One of the calls may itself be stuck at its server, with the very slot that the others want. So a
 timer goes off all the same once a call that it covers has been at its server for as long as plain Python would allow.
@@ -20,6 +20,7 @@ from lookahead.core.messages import LEAST_DELAY
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Container
+    from typing import Any
 
     from lookahead.script.threads.strands import Strand
 
@@ -30,12 +31,13 @@ _MEMORY = 600.0  # Seconds for which a strand with no call under way is remember
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "ended", "key", "left", "needed"
+    __slots__ = "ended", "key", "left", "made", "maker_began", "makers", "needed"
 
-    def __init__(self, key: str) -> None:
+    def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
         self.key, self.needed, self.ended = key, monotonic(), inf
         self.left = self.needed if key else inf
+        self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
 
 
 class SlotWaits:
@@ -46,7 +48,7 @@ class SlotWaits:
     def begin(self, strand: Strand, key: str = "") -> Times:
         if not next(self._count) % _MOST_ENDED:
             self._sweep()
-        times = Times(key)
+        times = Times(key, strand)
         for name in {0, strand.name, *strand.lineage}:
             self._by_strand.setdefault(name, []).append(times)
         return times
@@ -65,6 +67,30 @@ class SlotWaits:
                 self._by_strand.pop(name, None)
             elif (old := len(calls) - _MOST_ENDED) > 0:
                 calls[:old] = [call for call in calls[:old] if call.ended == inf]
+
+
+def timed_by(calls: list[Times], setter: Strand, since: float, awaited: list[Strand]) -> list[Times]:
+    """Pick the setter's own calls, those of strands begun inside its timer, and those of the strands that it awaits."""
+    names = {strand.name for strand in awaited}
+    threads = {id(strand.made) for strand in awaited}  # One that takes work from a queue has a new name for each item.
+    return [
+        call
+        for call in calls
+        if call.makers[-1] == setter.name
+        or (call.maker_began >= since and call.makers[-2:-1] == (setter.name,))
+        or id(call.made) in threads
+        or not names.isdisjoint(call.makers)
+    ]
+
+
+def ahead_in_pool(calls: list[Times], own: list[Times], jobs: list[Any]) -> list[Times]:
+    """Return the calls that may have kept a pool's threads from these `jobs`, together with the jobs' `own`."""
+    states = {getattr(job, "_state", "") for job in jobs if hasattr(job, "running")}
+    if "PENDING" in states:
+        return calls
+    firsts = {call.makers: call.needed for call in reversed(own)} if states else {}
+    began = max(firsts.values(), default=-inf)
+    return [*{*own, *(call for call in calls if call.left < began)}]
 
 
 def learn(calls: list[Times], answer: list[bytes]) -> None:

@@ -17,15 +17,15 @@ from time import monotonic
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, Call, Leave, Need, Part
-from lookahead.process.origin import is_users
+from lookahead.process.origin import is_users, users_frame
 from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
-from lookahead.script.boundary import slot_waits, transfers
+from lookahead.script.boundary import awaited, periods, slot_waits, transfers
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
-    from types import FrameType
+    from types import CodeType, FrameType
     from typing import Any
 
     from lookahead.script.home import Home
@@ -107,18 +107,30 @@ class Timer:
     """A timer of this length that has run out, and the time that it is owed. Wait for `is_known`, then `close` it."""
 
     def __init__(
-        self, gateway: Gateway, seconds: float, since: float, setter: Strand | None, awaited: object = None
+        self,
+        gateway: Gateway,
+        seconds: float,
+        since: float,
+        setter: Strand | None,
+        jobs: list[Any] | None,
+        where: tuple[CodeType, int] | None = None,
     ) -> None:
-        """It covers the calls of its `setter`. `awaited` is the thread or future for which it waits, if known."""
+        """It covers the calls of its `setter`. `jobs` are the threads, futures or tasks that it awaits, if known."""
         self._seconds, self._since, steps = seconds, since, gateway.steps
         self._owed, self._question = transfers.time_owed(seconds, since), None
         self._calls: list[slot_waits.Times] = []
-        self._awaited = self._calls
+        self._timed: list[slot_waits.Times] = []
+        self._awaited: list[slot_waits.Times] = []  # If any of these is open, no other that is stuck sets it off.
+        self._jobs: list[Any] | None = None
+        self._gateway, self._where = gateway, where
         if self._owed or steps.detached or seconds <= 0:
             return
         self._calls = gateway.link.slot_waits.covered(setter.name, since) if setter else []
-        if self._calls and (strand := steps.strands.of(awaited)):
-            self._awaited = gateway.link.slot_waits.covered(strand.name, since)
+        if setter and self._calls and jobs is not None:
+            strands = [strand for job in jobs if (strand := steps.strands.of(job))]
+            self._jobs, self._timed = jobs, slot_waits.timed_by(self._calls, setter, since, strands)
+            if len(strands) == 1 and not strands[0].is_task:
+                self._awaited = gateway.link.slot_waits.covered(strands[0].name, since)
         self._may_be_stalled = is_in_doubt(gateway, seconds)
         if self._may_be_stalled or any(call.key for call in self._calls):
             self._question = Question(gateway, seconds * self._may_be_stalled, self._calls)
@@ -136,7 +148,10 @@ class Timer:
         global _calm, _timed_out_at
         is_answered = self.is_known()
         stalled = self._question.close() if self._question else 0.0
-        owed = max(self._owed, stalled, slot_waits.time_owed(self._seconds, self._since, self._calls, self._awaited))
+        calls = self._calls if self._jobs is None else slot_waits.ahead_in_pool(self._calls, self._timed, self._jobs)
+        deciding = [call for call in self._awaited if call.ended == _NEVER] or self._calls
+        queued = slot_waits.time_owed(self._seconds, self._since, calls, deciding)
+        owed = max(self._owed, stalled, 0.0 if queued and _is_period(self._gateway, self._where) else queued)
         if self._question and self._may_be_stalled and is_answered and not stalled:
             _calm = monotonic(), self._seconds
             if self._seconds >= _SHORTEST_STALL and not owed:
@@ -144,8 +159,18 @@ class Timer:
         return owed
 
 
-def _own_timer(gateway: Gateway, seconds: float, since: float, awaited: object) -> Timer:
-    return Timer(gateway, seconds, since, gateway.steps.strands.current(), awaited)
+def place() -> tuple[CodeType, int] | None:
+    """Return where the script's own code is setting a timer."""
+    return (frame.f_code, frame.f_lasti) if (frame := users_frame()) else None
+
+
+def _is_period(gateway: Gateway, where: tuple[CodeType, int] | None) -> bool:
+    with gateway.steps.quiet:
+        return bool(where and periods.is_period(*where))
+
+
+def _own_timer(gateway: Gateway, seconds: float, since: float, jobs: list[Any] | None) -> Timer:
+    return Timer(gateway, seconds, since, gateway.steps.strands.current(), jobs, place())
 
 
 def _settle(gateway: Gateway, timer: Timer) -> float:
@@ -157,9 +182,9 @@ def _settle(gateway: Gateway, timer: Timer) -> float:
     return owed
 
 
-def time_owed(gateway: Gateway, seconds: float, since: float, awaited: object = None) -> float:
+def time_owed(gateway: Gateway, seconds: float, since: float, jobs: list[Any] | None) -> float:
     """For how much longer a timer that was set at `since` has to run, now that it has run out. It waits out a stall."""
-    return _settle(gateway, _own_timer(gateway, seconds, since, awaited))
+    return _settle(gateway, Timer(gateway, seconds, since, gateway.steps.strands.current(), jobs))
 
 
 def last_timeout() -> float:
@@ -174,13 +199,15 @@ def go_off(
     is_off: Callable[[], bool],
     act: Callable[[], object],
     setter: Strand | None = None,
+    where: tuple[CodeType, int] | None = None,
     since: float = 0,
 ) -> None:
     """For a timeout in an event loop. If the answer is slow, there is a stall, and the loop's other tasks go on."""
     if is_off():
         return
     since = since or monotonic() - seconds
-    timer = Timer(gateway, seconds, since, setter)
+    task = setter.made() if setter and setter.is_task else None
+    timer = Timer(gateway, seconds, since, setter, awaited.by_task(task) if task else None, where)
 
     def look() -> None:
         global _unanswered_at
@@ -189,7 +216,7 @@ def go_off(
             gateway.link.poll()
             loop.call_later(_POLL_SECONDS, look)
         elif owed := timer.close():
-            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, setter, since)
+            loop.call_later(owed, go_off, gateway, loop, seconds, is_off, act, setter, where, since)
         elif not is_off():
             act()
 
@@ -202,27 +229,17 @@ def outwait(
     gateway: Gateway,
     seconds: float,
     wait: Callable[[float], object],
-    awaited: object = None,
+    jobs: list[Any] | None = None,
     timer: Timer | None = None,
 ) -> bool:
     """A thread's wait has run out. It goes on for the time that it is owed, and gives True if `wait` succeeds."""
     since = monotonic() - seconds
-    while not are_green() and (owed := _settle(gateway, timer or _own_timer(gateway, seconds, since, awaited))):
+    while not are_green() and (owed := _settle(gateway, timer or _own_timer(gateway, seconds, since, jobs))):
         timer = None
         _held_until.set(monotonic() + owed)
         if wait(owed):
             return True
     return False
-
-
-def _awaited_future() -> object:
-    """Return the future in whose method this thread is waiting, if it is."""
-    frame: FrameType | None = sys._getframe()
-    while frame and str(frame.f_globals.get("__name__")).startswith("lookahead."):
-        frame = frame.f_back
-    return (
-        frame.f_locals.get("self") if frame and frame.f_globals.get("__name__") == "concurrent.futures._base" else None
-    )
 
 
 def hold_threads(gateway: Gateway, threading: Any) -> None:
@@ -239,14 +256,14 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
         if isinstance(threading._active.get(get_ident()), threading.Timer):
             gateway.on_timer()
             return False  # It is mostly the watchdog of a command, which no stall holds up.
-        awaited = _awaited_future()
-        if are_green() or (timer := _own_timer(gateway, timeout, monotonic() - timeout, awaited)).is_due:
+        jobs = awaited.by_thread(sys._getframe())
+        if are_green() or (timer := _own_timer(gateway, timeout, monotonic() - timeout, jobs)).is_due:
             return False
         (waiter := allocate_lock()).acquire()  # Between two calls of `wait`, a notice could be lost.
         condition._waiters.append(waiter)
         state = condition._release_save()
         try:
-            is_woken = outwait(gateway, timeout, lambda more: waiter.acquire(True, more), awaited, timer)
+            is_woken = outwait(gateway, timeout, lambda more: waiter.acquire(True, more), jobs, timer)
             return is_woken or waiter.acquire(False)
         finally:
             condition._acquire_restore(state)
@@ -259,7 +276,7 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
     def _(join: Any, thread: Any, timeout: float | None = None) -> None:
         join(thread, timeout)
         if timeout and is_alive(thread):
-            outwait(gateway, timeout, lambda more: join(thread, more) or not is_alive(thread), thread)
+            outwait(gateway, timeout, lambda more: join(thread, more) or not is_alive(thread), [thread])
 
 
 class Alarm:
@@ -282,7 +299,8 @@ class Alarm:
             return True
         if frame and "pause" in frame.f_code.co_names and is_users(frame.f_code.co_filename):
             return True  # `signal.pause` is over, whether or not a handler runs.
-        if owed := _MOMENT if _is_amid_message(frame) else time_owed(gateway, self.seconds, self._since):
+        jobs = awaited.at_signal(frame)
+        if owed := _MOMENT if _is_amid_message(frame) else time_owed(gateway, self.seconds, self._since, jobs):
             self._due = monotonic() + owed
             _signal.setitimer(_signal.ITIMER_REAL, owed)
         return not owed

@@ -14,11 +14,13 @@ from contextvars import ContextVar
 from time import monotonic
 from types import SimpleNamespace
 
+from lookahead import transport
 from lookahead.core import marks
 from lookahead.core.messages import BORROWS, Call, Heard, Leave, Need
 from lookahead.process import origin
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
+from lookahead.transport.answer import CLOSED, Failed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -87,6 +89,9 @@ class WorkerSlots:
         if not quota or any(outer.key and outer.covers_requests and outer.quota == quota for outer in around):
             return direct()
         self._take(hold := Hold(around[-1].name if around else request.method, quota), request)
+        if (line := transport.line.get()) and line.is_given_up:
+            self._give_back(hold, unused=True)
+            raise Failed(CLOSED)
 
         def tell(part: Part) -> None:
             if hold.key:

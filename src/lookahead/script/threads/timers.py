@@ -95,7 +95,7 @@ def _unless_stalled(
     context: Any,
 ) -> Any:
     seconds, act = max(0.0, when - loop.time()), partial(callback, *args)
-    fire = partial(stalls.go_off, gateway, loop, seconds, lambda: handle.cancelled(), act, setter)
+    fire = partial(stalls.go_off, gateway, loop, seconds, lambda: handle.cancelled(), act, setter, stalls.place())
     handle: Any = call_at(loop, when, fire, context=context)
     return handle
 
