@@ -92,9 +92,16 @@ print(tool(prefetch=True)(lambda: [item for item in claim()])())
 """,
     "a map that the tool in progress was given": """
 def open_ticket(prompt):
-    return ask(prompt) + act(prompt + "!")
+    draft = ask(prompt)
+    act(prompt + "!")
+    return draft
 
-print(tool(prefetch=True)(lambda items: " ".join(items))(map(open_ticket, [FIRST, "b"])))
+@tool(prefetch=True)
+def summarise(drafts):
+    return " ".join(drafts)
+
+drafts = map(open_ticket, [FIRST, "b"])
+print(summarise(drafts))
 """,
     "the user's own iterables": """
 class Rows:
@@ -136,8 +143,11 @@ async def plan(client, waits):
     notifier.send_soon(URL + "/act", "d")
     await client.get(URL + "/page")
 
-if ask("doubt") == "never":
-    asyncio.run(plan(httpx.AsyncClient(trust_env=False), False))
+async def main():
+    await plan(httpx.AsyncClient(trust_env=False), False)
+    await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+asyncio.run(main())
 """,
     "a pool's job": """
 @tool(prefetch=True)
@@ -323,6 +333,7 @@ def test_a_tool_that_is_given_a_map_of_another_keeps_its_mark(scripts):
 
 def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
     holds = {"/page": lambda: world.sent("/act"), "/pair": lambda: len(world.sent("/pair")) % 2 == 0}
+    holds["/later"] = lambda: len(world.sent("/act")) > 1
     world.answer = lambda request: request.path in holds and wait_until(holds[request.path]) and None
     printed = world.run("""
         import httpx
@@ -338,7 +349,11 @@ def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
                 await task
             for task in asyncio.as_completed([client.post(URL + "/pair") for _ in range(2)]):
                 await task
+            others.append(asyncio.create_task(client.post(URL + "/act")))
+            await asyncio.create_task(client.post(URL + "/later"))
             return beside
+
+        others = []
 
         async def main():
             await (await plan(httpx.AsyncClient(trust_env=False)))
@@ -346,4 +361,4 @@ def test_the_post_of_a_task_beside_the_tool_is_a_side_effect(world):
         ask("first"), asyncio.run(main())
         print(marks.runtime.journal.ledger.writes)
     """)
-    assert printed == "1\n"
+    assert printed == "2\n"

@@ -3,6 +3,7 @@
 The server answers a lookup with whether the script's first call has been answered, which an early copy comes before.
 """
 
+import os
 import time
 
 import pytest
@@ -465,13 +466,21 @@ def test_a_lookup_that_was_sent_before_a_wait_is_asked_again(world, case):
 
 @pytest.mark.parametrize("quota", [None, "model"])
 def test_a_resume_keeps_no_read_that_the_script_had_not_reached(world, quota):
-    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    def answer(request):
+        if request.body == "review answered" and not world.state.get("has crashed"):
+            world.state["has crashed"] = True
+            os.kill(int(os.readlink(world.folder / "pid")), 9)
+        return (request.path == "/state" or request.body == "first") and world.state.get("first", "too early")
+
+    world.answer = answer
     world.awaits = lambda: any(request.body == "too early" for request in world.log)
     source = f"""
-        notes = open("notes.txt", "a")
+        import posix
+        pid, notes = os.getpid(), open("notes.txt", "a")
+        if os.environ.get("CRASH"):
+            posix.symlink(str(pid), "pid")
         print(ask("first"), file=notes, flush=True)
-        if ask("review") and os.environ.get("CRASH"):
-            os.kill(os.getpid(), 9)
+        ask("review answered" * (os.getpid() == pid))  # Only the script itself asks this.
         print(ask(tool(prefetch=True, quota={quota!r}, reads='notes.txt')(http)('/state')))
     """
     assert world.run(source, crashes=True, options=["--run-id", "r"]) == "<answered>\n"

@@ -94,7 +94,7 @@ def test_a_post_that_a_tool_leaves_to_a_task_while_it_awaits_another_is_a_side_e
 
         @tool(prefetch=True)
         async def plan(client):
-            asyncio.create_task(client.post(URL + "/act"))
+            beside = asyncio.create_task(client.post(URL + "/act"))
             await asyncio.create_task(client.get(URL + "/page"))
 
         ask("first"), asyncio.run(plan(httpx.AsyncClient(trust_env=False)))

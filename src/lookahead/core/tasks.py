@@ -5,7 +5,7 @@ from __future__ import annotations
 import gc
 import sys
 from functools import partial
-from types import FunctionType, ModuleType
+from types import CellType, CoroutineType, FunctionType, ModuleType
 
 from lookahead.core.copies import identity
 
@@ -13,7 +13,8 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
-_MOST_LINKS = 2000
+_MOST_LINKS, _DEEPEST = 2000, 4
+_HOLDERS = list, tuple, dict, set, CellType, type(iter([]))
 
 
 def current_task() -> Any:
@@ -37,8 +38,19 @@ def is_awaited_by(tools_tasks: list[Any], task: Any = None) -> bool:
     return not links
 
 
-def is_awaiting_a_task(task: Any) -> bool:
-    return hasattr(getattr(task, "_fut_waiter", None), "get_coro")
+def is_next_in_turn(task: Any, tools_task: Any) -> bool:
+    """Whether the tool is awaiting another task, and has this one in a local variable, with nothing else to tell."""
+    if not task or task._callbacks or not hasattr(getattr(tools_task, "_fut_waiter", None), "get_coro"):
+        return False
+    held: list[Any] = []
+    coroutine = tools_task.get_coro()
+    while type(coroutine) is CoroutineType:
+        held, coroutine = [*held, *gc.get_referents(coroutine)], coroutine.cr_await
+    for _ in range(_DEEPEST):
+        if any(task is one for one in held):
+            return True
+        held = gc.get_referents(*(one for one in held if type(one) in _HOLDERS))
+    return False
 
 
 def _has_own_loop(task: Any, tools_tasks: list[Any]) -> bool:

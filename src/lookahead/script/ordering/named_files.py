@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from functools import lru_cache
+from functools import cache, lru_cache
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -18,7 +18,15 @@ _MOST_READ, _MOST_PATHS = 4096, 48
 def among(names: Iterable[bytes], request: Request) -> list[bytes]:
     """Return those of the names that the request may hold, however it escapes them: it has all their plain parts."""
     text = b" ".join([_target(request).encode(errors="replace"), request.body, b""]).translate(_AS_WORDS)
-    return [name for name in names if all(part + b" " in text or part + b"." in text for part in _plain_parts(name))]
+
+    @cache
+    def words_with(ending: bytes) -> bytes:  # Many names share one, and the text may be long.
+        return b"".join({word + b" " for word in text.split() if ending in word}) if ending in text else b""
+
+    def has(part: bytes) -> bool:
+        return part + b" " in (words := words_with(part[-4:])) or part + b"." in words
+
+    return [name for name in names if all(map(has, reversed(_plain_parts(name))))]
 
 
 @lru_cache(1 << 14)
