@@ -26,3 +26,6 @@ Snapshots import nothing. Their nursery does, under the filter of passes.
 ## Cost
 
 An unmarked request that a library's thread makes for a tool no longer starts early. A mark on its route brings that back.
+
+The twelve workloads kept their overlap through this and the other fixes of early calls: 4.67x after, and 3.98x at 86da5a3f, with no wrong answer.
+Each is one run on three cores of a very busy machine, so the difference means nothing.

@@ -92,9 +92,7 @@ print(tool(prefetch=True)(lambda: [item for item in claim()])())
 """,
     "a map that the tool in progress was given": """
 def open_ticket(prompt):
-    draft = ask(prompt)
-    act(prompt + "!")
-    return draft
+    return act(prompt)
 
 @tool(prefetch=True)
 def summarise(drafts):
@@ -135,13 +133,12 @@ import notifier
 
 @tool(prefetch=True)
 async def plan(client, waits):
+    notifier.send_soon(URL + "/act", "d")
     asyncio.create_task(client.post(URL + "/act", json="a"))
     asyncio.create_task(asyncio.to_thread(act, "b"))
     task = asyncio.create_task(act_later("c"))
     if waits:
         await task
-    notifier.send_soon(URL + "/act", "d")
-    await client.get(URL + "/page")
 
 async def main():
     await plan(httpx.AsyncClient(trust_env=False), False)

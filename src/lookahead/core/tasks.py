@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _MOST_LINKS, _DEEPEST = 2000, 4
-_HOLDERS = list, tuple, dict, set, CellType, type(iter([]))
+_HOLDERS: tuple[type, ...] = list, tuple, dict, set, CellType, type(iter([]))
 
 
 def current_task() -> Any:

@@ -184,7 +184,8 @@ class UnmarkedInputs(Inputs):
             elif not any(value is helper for helper in helpers):
                 self._add_class_member(value)
         scope = method.__globals__
-        self._add_each(*(scope[name] for name in names_in(method.__code__).globals if name in scope and name[0] != "_"))
+        names = (name for name in names_in(method.__code__).globals if name[0] != "_" and name != "get_ident")
+        self._add_each(*(scope[name] for name in names if name in scope))  # A thread's id only guards `repr`'s cycles.
 
     def _add_instance(self, value: Any, kind: type) -> None:
         if not is_plain_class(kind):
