@@ -63,7 +63,18 @@ async def cancelled():
     asyncio.get_running_loop().call_later(SECONDS, task.cancel)
     return await task
 
-jobs = [pool.submit(future), *(pool.submit(through, items) for items in (queue.Queue(), queue.SimpleQueue()))]
+def notified():
+    def fetch():
+        answers.append(post("quick/g"))
+        with changed:
+            changed.notify()
+    with (changed := threading.Condition()):
+        answers = []
+        pool.submit(lambda: (fetch(), fetch()))
+        return changed.wait_for(lambda: answers[1:], SECONDS)[0]
+
+jobs = [pool.submit(future), pool.submit(notified)]
+jobs += [*(pool.submit(through, items) for items in (queue.Queue(), queue.SimpleQueue()))]
 jobs += [pool.submit(asyncio.run, main()) for main in (completed, cancelled)]
 signal.signal(signal.SIGALRM, lambda *_: print("too late")), signal.alarm(SECONDS)
 post("set"), post("quick/e"), signal.alarm(0)
@@ -90,7 +101,7 @@ def run(scripts, source):
 
 def test_no_timer_of_the_scripts_counts_it(scripts):
     outcome, _ = run(scripts, TIMERS)
-    assert outcome.stdout.split() == ["answered"] * 5, outcome.stderr
+    assert outcome.stdout.split() == ["answered"] * 6, outcome.stderr
 
 
 # The slot is free only once each timer has gone off, so one that is held never does.

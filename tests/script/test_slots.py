@@ -473,6 +473,22 @@ def test_a_tool_gives_its_slot_to_others_while_it_waits_for_another_quota(script
     assert run(scripts, box, source, 1) == "3\n"
 
 
+def test_a_tool_with_a_connection_keeps_its_slot_through_a_call_of_another_quota(scripts, box):
+    source = """
+        import socket
+        connected = []
+
+        @tool(quota="other")
+        def job(_):
+            with socket.create_connection(("127.0.0.1", int(URL.rpartition(":")[2]))):
+                connected.append(1), tool(quota="box")(lambda: requests.get(URL + "/work").text)()
+                return len(connected) * connected.pop()
+
+        print(max(ThreadPoolExecutor(3).map(job, range(3))))
+    """
+    assert run(scripts, box, source, 1) == "1\n"
+
+
 def test_workers_whose_tools_of_two_quotas_call_each_other_go_on(scripts, box):
     source = """
         context = multiprocessing.get_context("fork")

@@ -138,6 +138,41 @@ def test_a_request_does_not_time_out_while_its_gateway_is_cut_off_from_the_runne
     assert play(scenario, Queue(work=0, own=5.5)) == expected
 
 
+class Dropping(Provider):
+    async def send(self, key, request, *_, **__):
+        self.log.append(key)
+        await asyncio.sleep(3)
+        if key.startswith("run"):
+            yield Part(key, 0, b"", True, Head(200, "", ()))
+        else:
+            yield Part(key, 0, b"", True, None, Failure(self.kind, ""))
+
+
+@pytest.mark.parametrize(
+    "expected",
+    [
+        "disconnected",
+        pytest.param("parked", marks=pytest.mark.xfail(reason="a broken connection says nothing of load")),
+    ],
+)
+def test_a_side_effect_loses_its_connection_beside_guesses(expected):
+    async def scenario(fleet):
+        (run := Run(fleet, "run")).guess(run.keys(1 if expected == "disconnected" else 10))
+        await asyncio.sleep(1)
+        return await outcome(run, "order")
+
+    assert play(scenario, Dropping(kind="disconnected")) == expected
+
+
+def test_a_read_that_times_out_long_after_another_gateways_guesses_goes_only_once_more():
+    async def scenario(fleet):
+        run = await guess_wrongly(fleet, 3, 20)
+        return await outcome(Run(fleet, "other"), "needed", run.script._request("needed"), False, "model")
+
+    provider = Dropping(kind="read_timeout")
+    assert (play(scenario, provider, 2, Limit(16)), provider.log.count("needed")) == ("read_timeout", 2)
+
+
 class Cutting(Provider):
     async def send(self, key, request, *_, **__):
         yield Part(key, 0, b'data: {"choices": [{"finish_reason": null}]}\n\n', False, Head(200, "", STREAM))

@@ -98,7 +98,8 @@ class Retries:
             return self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
         was_test = self._resends >= _TRIES_AFTER_503
-        is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in _gates_at(flight))
+        gates = {flight.gate} if flight.error == "disconnected" else _gates_at(flight)
+        is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in gates)
         tries = _TRIES_AFTER_503 if flight.status == 503 else 1
         may_pass = self._resends < tries or is_strained or (flight.status == 503 and flight.blame.is_haunted())
         return may_pass and flight.blame.had_company(flight, _LATELY, is_fresh=was_test)
@@ -108,7 +109,10 @@ class Retries:
         if flight.host and len(flight.host.gates) == 1 and not flight.blame.is_shared():
             return False
         self._is_queued = flight.blame.may_be_queued()
-        is_crowded = flight.blame.had_company(flight, is_fresh=flight.host is not None)
+        if self._resends and not flight.host:  # Its host's other guesses have had their turn to make way.
+            is_crowded = flight.blame.had_company_under_quota(flight)
+        else:
+            is_crowded = flight.blame.had_company(flight, is_fresh=flight.host is not None)
         return is_crowded and self._resends < (_TRIES_AFTER_503 if self._is_queued else 1)
 
     def next_guess(self, flight: Flight) -> float | None:

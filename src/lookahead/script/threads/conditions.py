@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
 
 _PATIENCE = 10.0  # Beyond a wait's own timeout, for what had met it to happen again.
+_SPENT = -1e-9  # `stalls` knows the rest of a deadline that it has held by its sign.
 _STAND_INS = {f"lookahead.script.{name}" for name in ("patches", "ordering.blocking", "threads.conditions")}
 _GO_BETWEENS = {*_STAND_INS, "lookahead.script.threads.races", "threading", "queue", "multiprocessing.pool"}
 _RECORDERS = "_met", "_worker_met"  # These record the outcome of the waits below them.
@@ -68,7 +69,7 @@ def install(steps: Steps, threading: Any) -> None:
             return wait_for(condition, predicate, timeout)
         deadline = monotonic() + timeout  # Whether it has passed is taken from each wait's recorded outcome.
         while not (result := predicate()):
-            if not condition.wait(max(0.0, deadline - monotonic())):
+            if not condition.wait(max(_SPENT, deadline - monotonic())):
                 return predicate()
         return result
 

@@ -1,0 +1,8 @@
+# A server's own faults were taken for the guesses'
+
+- **Found by:** The test suite, by chance
+- **How it showed:** A side effect that got a garbled answer parked its run. A read that timed out or was cut twice was sent a third time.
+- **Cause:** Any broken connection beside one guess was blamed on it. Old guesses and refusals on a host's other routes earned a read more tries.
+- **Fix:** A broken connection is blamed on guesses only in a stream of events. After one more try, only a read's own quota counts. **Still open:** a server that drops connections when it is full can fail a side effect because of guesses.
+- **Test:** `tests/session/test_blame.py`, with an expected failure for the open case.
+- **Cost:** None in speed.
