@@ -296,7 +296,8 @@ class _Earlier:
         end, noted = self._ends.get(step.number), list(map(events.read, self._events[step.number]))
         if step.name != "subprocess" or not end or end.plan != trail.SKIP or trail.name_of(step) in self._settled:
             return None
-        if self._shares_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
+        has_made_files = any(note.has_saved and note.running for note in self._notes[notes.CHECKPOINT])
+        if self._shares_files or has_made_files or self._notes[notes.SNAPSHOT] or self._notes[notes.LEFT]:
             return None
         leg, exits = Leg(*end.legs[0]), [event for event in noted if event.kind == events.EXIT]
         if leg.how != values.RETURNED or len(exits) != 1 or any(event.kind not in _PLAIN_EVENTS for event in noted):

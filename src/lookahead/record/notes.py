@@ -79,8 +79,10 @@ DECIDED = _kind(25, "key was_made")  # Of a commit that was cut short.
 
 # Commands.
 PROCESS = _kind(21, "number *event")  # See `events`. Number 0 has an environment in place of an event.
-# The commands in progress, and the changes to a cluster run's folder, or else the keys of the packs that list those.
-SNAPSHOT = _kind(11, "running changes *manifest")
+# What has changed in a cluster run's private places by this point, or else the keys of the packs that list that. The
+# commands were `running` since the last one, and the changes lie in these `temporary` paths: see `script.files.folder`.
+CHECKPOINT = _kind(90, "key is_alone running has_saved temporary ties changes *manifest")
+SNAPSHOT = _kind(11, "running changes *manifest")  # In place of those, before format 5.
 BACKUP = _kind(19, "command is_whole changes")  # Of a local run's folder. With None for changes, it is too large.
 BACKED_UP = _kind(38, "command")  # It is about to start, and the last backup is for it.
 NEIGHBOURS = _kind(70, "processes")  # The other programs that were in the folder as it was backed up.
@@ -114,7 +116,7 @@ class Opened(NamedTuple):
     inode: int
     size: int  # It is -1 for a folder.
     version: Any  # What could be read through it, or None if replay is to read the real file.
-    snapshots: int | None  # How many had been taken, if threads or commands were at work.
+    snapshots: int | None  # Before format 5: how many had been taken, if threads or commands were at work.
 
 
 class Update(NamedTuple):

@@ -119,7 +119,9 @@ def _attempt(fds: Descriptors) -> NoReturn:
         os.close(fd)
     seen = Sightings(tuple(name for name in launch.watched if name not in sys.modules))
     if launch.view:
-        walls.enter(walls.View(*launch.view))
+        walls.enter(view := walls.View(*launch.view))
+        new_folders = "/tmp", "/var/tmp", "/dev/shm", view.home
+        launch = launch._replace(settings=launch.settings._replace(new_folders=new_folders))
     keeper.fork(fds.keeper, fds.place, (fds.agent, 0, 1, 2), launch, seen)
     os.close(fds.folder_lock)
     if launch.view:

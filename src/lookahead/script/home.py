@@ -13,6 +13,7 @@ from time import monotonic
 from lookahead.core.messages import MAX_RESULT
 from lookahead.core.settings import run_folder
 from lookahead.core.tuples import NamedTuple
+from lookahead.process import mounts
 
 LEASE = 2.0
 """For how many seconds after the store's last answer a cluster run may change shared files. A takeover takes longer."""
@@ -36,6 +37,8 @@ class Home:
     is_fresh: bool  # The working folder has nothing from an earlier attempt.
     is_local = False  # This attempt writes its record to this machine's disk, and has a sidecar for its gateway.
     state = ""  # The folder in which a local run keeps its record and its copies of files.
+    new_folders: tuple[str, ...] = ()  # Those besides its own that each attempt has to itself, with no slash at the end.
+    mounts: frozenset[str] = frozenset()  # What lies within those, and is not new.
     room: Room
     saves: tuple[int, float]  # How many changes to files may each wait for a save, and then what share of the time.
 
@@ -74,14 +77,19 @@ class ClusterHome(Home):
     room = Room(32 * _MIB, 64 * _MIB, 4 * _MIB, 4 * _MIB, MAX_RESULT)
     saves = 8, 0.01
 
-    def __init__(self, is_trial: bool = False) -> None:
+    def __init__(self, is_trial: bool = False, new_folders: tuple[str, ...] = ()) -> None:
         super().__init__(is_trial)
+        if new_folders:
+            self.mounts = frozenset(mounts.kinds("self")) - {"/"}
+            self.new_folders = tuple(path for path in new_folders if os.stat(path).st_dev == os.stat("/").st_dev)
+        self._new, self._mounted = (tuple(path + "/" for path in paths) for paths in (self.new_folders, self.mounts))
         if self.root.endswith("/script/") and not is_trial:  # A runner makes the folder above it too.
             self.top = self.root.removesuffix("script/")
         self._leased_until = 0.0
 
     def is_made_anew(self, path: str) -> bool:
-        return (path + "/").startswith(self.top)
+        path += "/"
+        return path.startswith(self.top) or (path.startswith(self._new) and not path.startswith(self._mounted))
 
     def has_lease(self) -> bool:
         return monotonic() < self._leased_until

@@ -42,6 +42,7 @@ if TYPE_CHECKING:
 _SMALL_SNAPSHOT = 256 << 10  # Up to this many bytes go into the record, which is saved at a command's end anyway.
 _RECORD_BYTES = 8 << 20  # For all such snapshots of one attempt.
 _READ_AHEAD = 16 << 20
+_FINEST = 4 << 10
 
 
 class Unavailable(Exception):
@@ -50,6 +51,15 @@ class Unavailable(Exception):
 
 def digest_of(data: bytes) -> bytes:
     return blake2b(data, digest_size=16).digest()
+
+
+def with_fine_tail(pieces: Iterable[bytes]) -> Iterator[bytes]:
+    """Cut a file's last piece by the binary digits of its length, so that an append has little to save again."""
+    for piece in pieces:
+        while len(piece) > _FINEST and (size := 1 << len(piece).bit_length() - 1) < len(piece):
+            yield piece[:size]
+            piece = piece[size:]
+        yield piece
 
 
 @contextmanager

@@ -10,7 +10,7 @@ from lookahead.core.tuples import NamedTuple
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable, Iterator
+    from collections.abc import Container, Iterable, Iterator
 
     from lookahead.workspace.watch import Watch
 
@@ -27,7 +27,9 @@ class Stamp(NamedTuple):
 
 
 class Listing:
-    def __init__(self) -> None:
+    def __init__(self, but: Container[str] = ()) -> None:
+        """It leaves out the paths in `but`, and all below them, unless they are among the tops."""
+        self._but = but
         self.stamps: dict[str, Stamp] = {}  # By path.
         self._tops: set[str] = set()
         self._subfolders: dict[str, list[str]] = {}
@@ -66,7 +68,7 @@ class Listing:
         paths = self._tops.union(filter(self.stamps.__contains__, touched))
         # The removal of a folder is not reported for itself while some process has it open.
         paths.update(*(self._subfolders.get(path, ()) for path in touched))
-        found = {path: _stamp_of(path) for path in paths} | dict.fromkeys(dropped)
+        found = {path: stamp_of(path) for path in paths} | dict.fromkeys(dropped)
         new: list[str] = []
         for path, stamp in found.items():
             if path not in self._subfolders:
@@ -87,7 +89,8 @@ class Listing:
     def _walk(self, tops: Iterable[str]) -> Iterator[tuple[str, Stamp]]:
         paths = list(tops)
         while paths:
-            if stamp := _stamp_of(path := paths.pop()):
+            path = paths.pop()
+            if (path in self._tops or path not in self._but) and (stamp := stamp_of(path)):
                 yield path, stamp
                 if stat.S_ISDIR(stamp.mode):
                     self._subfolders.get(path.rpartition("/")[0], []).append(path)
@@ -108,7 +111,7 @@ class Listing:
             self._watch, self._may_watch = None, False
 
 
-def _stamp_of(path: str) -> Stamp | None:
+def stamp_of(path: str) -> Stamp | None:
     try:
         found = posix.lstat(path)
     except OSError:

@@ -39,6 +39,8 @@ class Lacks:
         self.work_items = before_4  # Every item from a queue counted as work, even one that a library took for itself.
         self.secrets_by_name = before_4  # Unless it has the fact that says so, it compared their values.
 
+        self.sandbox_files = version < 5  # It took a team's /tmp and home for another machine's disk.
+
 
 def is_in_format_2(attempt: Note) -> bool:
     """Tell by its first note whether an attempt's notes about files are in format 2.

@@ -21,20 +21,20 @@ if TYPE_CHECKING:
 
     from lookahead.script.children.commands import Command
     from lookahead.script.files.recorder import Recorder
-    from lookahead.script.files.snapshots import Snapshots
+    from lookahead.script.files.folder.checkpoints import Checkpoints
 
 _MOST_FILES = 50_000
 
 
 def changed_file(command: Command, pid: int) -> str | None:
     """Return a file that the earlier process `pid` of this command may have written."""
-    files, recorder, snapshots = command.files, command.files.recorder, command.files.operations.snapshots
+    files, recorder, saved = command.files, command.files.recorder, command.files.operations.checkpoints
     began = max((event.time for event in command.events.of(events.BEGAN)), default=recorder.earlier.attempts[0].time)
     spans = [span for number, span in command.children.spans if number != command.number]
     given = {recorder.short(one.path) for one in files.handles.writers.values() if one.number in command.wiring.shared}
     with recorder.lock, recorder.quiet:
         try:
-            changes = list(_saved(snapshots, command.number) if snapshots else _on_disk(recorder, began, pid))
+            changes = list(_saved(recorder, saved, command.number) if saved else _on_disk(recorder, began, pid))
         except trees.TooMany:
             return f"one of the over {_MOST_FILES:,} files in its folder"
     scripts = recorder.earlier.changed | set(map(recorder.short, files.operations.touched))
@@ -45,12 +45,11 @@ def changed_file(command: Command, pid: int) -> str | None:
     return None
 
 
-def _saved(snapshots: Snapshots, command: int) -> Iterator[tuple[str, int, int]]:
+def _saved(recorder: Recorder, checkpoints: Checkpoints, command: int) -> Iterator[tuple[str, int, int]]:
     """Yield the path, time and size in chunks of each file that a cluster run saved while the command was running."""
-    for running, changes in snapshots.saved:
-        for _, path, mode, time, content in changes if command in running else ():
-            if stat.S_ISREG(mode):
-                yield path, time, len(content)
+    for change in checkpoints.saved_during(command):
+        if stat.S_ISREG(change.mode):
+            yield recorder.short(change.path), change.time, len(change.detail)
 
 
 def _on_disk(recorder: Recorder, since: int, pid: int) -> Iterator[tuple[str, int, int]]:

@@ -89,6 +89,7 @@ def _source(operations: Operations, path: str, rewritten: set[str]) -> bytes | N
     key = recorder.key("import", short := recorder.short(path))
     with recorder.lock, recorder.quiet:
         if operations.zones.is_fresh(path):
+            operations.use(path)
             return None
         operations.imported.add(path)
         if not (answer := operations.earlier.take(key)):

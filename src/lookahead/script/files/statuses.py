@@ -2,6 +2,7 @@
 
 A script may compare inodes or times to notice a change. So when replay gives it a recorded status, the rebuilt file
 gets that modification time. The inode, the device and the change time cannot be set, so later answers are translated.
+So is the order of a folder's names, which differs between disks.
 """
 
 from __future__ import annotations
@@ -32,6 +33,7 @@ class Statuses:
         self._real: dict[int, int] = {}  # The reverse.
         self._device = self._shown_device = posix.stat(recorder.root).st_dev
         self._change_times: dict[tuple[int, ...], int] = {}  # By `_version`.
+        self._orders: dict[str, dict[str, int]] = {}  # By folder: the place of each name in its last listing.
         self._last_change: dict[str, int] = {}  # By path: the number of the last answer that changed it or its names.
         for key, answer in recorder.earlier.changes:
             if not answer.errno and key[OPERATION] != "sql":
@@ -41,12 +43,14 @@ class Statuses:
                 self._last_change.update(dict.fromkeys(paths, answer.number))
 
     def recall(self, name: str, path: str, answer: Answer, follows: bool, may_be_later: bool) -> bool:
-        """Make a rebuilt file agree with a replayed `stat` or `scandir`. Return whether its time had to be set.
+        """Make a rebuilt file agree with a replayed `stat` or listing. Return whether its time had to be set.
 
         The file `may_be_later` than the answer if other threads or commands are at work.
         """
-        if name == "scandir":
-            for entry, inode, _ in answer.value:
+        if name in ("listdir", "scandir"):
+            names = answer.value if name == "listdir" else [entry[0] for entry in answer.value]
+            self._orders[os.path.realpath(path)] = {os.fsdecode(one): at for at, one in enumerate(names)}
+            for entry, inode, _ in answer.value if name == "scandir" else ():
                 if found := raw.status(os.path.join(path, os.fsdecode(entry)), follow=False):
                     self._pair(found, inode)
             return False
@@ -79,7 +83,14 @@ class Statuses:
         """Translate a listing that is new."""
         if raw.nearest(path).st_dev != self._device:
             return entries
-        return [(name, self._inode(inode), kind) for name, inode, kind in entries]
+        by_name = {name: (name, self._inode(inode), kind) for name, inode, kind in entries}
+        return [by_name[name] for name in self.shown_names(path, list(by_name))]
+
+    def shown_names(self, path: str, names: list[Any]) -> list[Any]:
+        """Put the names of a listing that is new in the order that the script knows."""
+        with self._recorder.quiet:
+            order = self._orders.get(os.path.realpath(path), {})
+        return sorted(names, key=lambda name: order.get(os.fsdecode(name), len(order)))
 
     def _inode(self, real: int) -> int:
         return self._shown.get(real) or (real + _UNUSED if real in self._real else real)

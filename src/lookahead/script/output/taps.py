@@ -122,6 +122,8 @@ class Taps:
         if files.stand_ins.is_recording():
             leases.before_write(files.recorder, handle)
         try:
+            if (checkpoints := files.operations.checkpoints) and handle.is_rebuilt and files.stand_ins.is_on:
+                return checkpoints.write(handle, partial(_PLAIN[FileIO], file), data)
             return _PLAIN[FileIO](file, data)
         except OSError as error:
             if files.stand_ins.is_on:

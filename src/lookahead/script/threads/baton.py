@@ -85,6 +85,9 @@ class _Hold:
         self._seen: tuple[float, float] | None = None
         self._waited: float | None = None
 
+    def renew(self) -> None:
+        self._began, self._waited = monotonic(), None
+
     def has_lapsed(self) -> bool:
         """Whether its thread is blocked, has ended or has had its time. Waiting for a core does not use that up."""
         task, now = f"self/task/{self.thread}", monotonic()
@@ -117,6 +120,11 @@ class Baton:
             with self._lock:
                 self._line.pop(bell, None)
                 self._ring()
+
+    def keep(self) -> None:
+        """This thread's time has gone to the runtime's work, which must not cost it its turn."""
+        if (hold := self._hold) and hold.thread == get_native_id():
+            hold.renew()
 
     def rest(self) -> None:
         """This thread is about to block."""

@@ -44,15 +44,15 @@ def order_threads(steps: Steps, subprocess: Any) -> None:
         wrap(subprocess.Popen, name)(wait)
 
 
-def order_tasks(steps: Steps, transports: Any) -> None:
-    """`transports` is `asyncio.base_subprocess`."""
+def order_tasks(steps: Steps, transports: Any, woken: Callable[[Any], None]) -> None:
+    """`transports` is `asyncio.base_subprocess`. `woken` hears of each wait just before the loop does."""
 
     @wrap(transports.BaseSubprocessTransport, "__init__")
     def _(initialise: Any, transport: Any, loop: Any, *args: Any, **kwargs: Any) -> None:
         scope, strand = steps.scope.get(), steps.strands.current()
         if not (steps.detached or scope.is_unrecorded) and timers.is_scripts(sys._getframe(2), strand):
             name = strand.name, scope.number, strand.next("command", scope.number)
-            transport._lookahead = [_Channel(steps, loop, scope.number, hash((*name, fd))) for fd in (_EXIT, 1, 2)]
+            transport._lookahead = [_Channel(steps, loop, scope.number, hash((*name, fd)), woken) for fd in (_EXIT, 1, 2)]
         initialise(transport, loop, *args, **kwargs)
 
     @wrap(transports.BaseSubprocessTransport, "_process_exited")
@@ -74,7 +74,8 @@ def order_tasks(steps: Steps, transports: Any) -> None:
 class _Channel:
     """A command's output, its errors or its exit. A piece's wait is named by the bytes that have come with it."""
 
-    def __init__(self, steps: Steps, loop: Any, step: int, name: int) -> None:
+    def __init__(self, steps: Steps, loop: Any, step: int, name: int, woken: Callable[[Any], None]) -> None:
+        self._woken = woken
         self._steps, self._loop, self._step, self._strand = steps, loop, step, Strand(name)
         self._held, self._given = bytearray(), 0
         self._give: Callable[[bytes], object] | None = None  # Only while something is held, as it keeps the pipe alive.
@@ -102,9 +103,10 @@ class _Channel:
         size, self._is_waiting = min(size, len(self._held)), True
         wait = self._step, name, "command", self._given + size if size else _END
         ticks = order.wake_timer(wait, self._strand, 0, is_timeout=False, is_new=True)
-        timers.in_turn(self._steps, self._loop, ticks, bool, partial(self._pass_on, size))
+        timers.in_turn(self._steps, self._loop, ticks, bool, partial(self._pass_on, wait, size))
 
-    def _pass_on(self, size: int) -> None:
+    def _pass_on(self, wait: object, size: int) -> None:
+        self._woken(wait)
         self._is_waiting = False
         if size and self._give:
             piece, self._given = bytes(self._held[:size]), self._given + size

@@ -8,6 +8,7 @@ from lookahead.script.threads.waiting import await_out, sit_out
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
     from typing import Any
 
     from lookahead.script.calls.last_steps import LastSteps
@@ -20,7 +21,9 @@ _errand: ContextVar[Errand | None] = ContextVar("lookahead.errand", default=None
 class Errand:
     """One request of a task's. It takes the place of `transport.bridge.Errand`."""
 
-    def __init__(self, steps: Steps, waits: Waits, last_steps: LastSteps) -> None:
+    def __init__(self, steps: Steps, waits: Waits, last_steps: LastSteps, woken: Callable[[Any], None]) -> None:
+        """`woken` hears of each wait that the task has ended."""
+        self._woken = woken
         self._steps, self._become_task = steps, steps.strands.successor()
         self._share_watch = waits.lend()
         self.owed: list[tuple[Any, bool, bool]] = []  # The waits that only the thread has ended so far.
@@ -41,6 +44,11 @@ class Errand:
             owed = [((self._step, "end", self._trips), steps.scope.get().replaying, True)]
         for wait in owed if not steps.detached else ():
             await await_out(steps.order.wake(*wait, is_idle=False))
+            self._woken(wait[0])
+
+
+def is_on_errand() -> bool:
+    return _errand.get() is not None
 
 
 def wake(steps: Steps, wait: tuple[object, ...], is_replaying: bool, is_new: bool) -> None:

@@ -19,6 +19,11 @@ def dump(path: str) -> bytes:
         raise OSError(f"cannot read the database {path}: {error}") from error
 
 
+def without_counters(data: bytes) -> bytes:
+    """Return an image that is the same however many commits have led to it."""
+    return data and data[:24] + bytes(4) + data[28:40] + bytes(4) + data[44:92] + bytes(8) + data[100:]
+
+
 def load(path: str, data: bytes) -> None:
     def give_up_if_locked(status: int, *_: int) -> None:
         if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
