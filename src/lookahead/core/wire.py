@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     _R = TypeVar("_R", bound=type)
     _T = TypeVar("_T", bound=tuple[Any, ...])
 
-PROTOCOL = 4
+PROTOCOL = 5
 OLDEST_PROTOCOL = 3
 
 _TAG = b""

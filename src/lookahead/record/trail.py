@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from collections.abc import Sequence
     from typing import Any
 
-VERSION = 4
+VERSION = 5
 NO_VALUE: Any = ...  # For a settlement.
 
 TOOL, HTTP, CROSSING, OUTSIDE = "tool", "http", "crossing", "outside"

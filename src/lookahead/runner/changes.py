@@ -159,13 +159,9 @@ def summary(found: dict[str, int], unwatched: list[str]) -> list[tuple[str, int]
 def writable_disks(script: int) -> Iterator[tuple[str, int]]:
     """Yield each mount point at which a script could leave files on this machine, with its file system's id."""
     try:
-        mounts = Path(f"/proc/{script}/mounts").read_bytes().splitlines()
+        kinds = mounts.kinds(script)
     except OSError:  # The script has just ended.
         return
-    kinds = {}
-    for line in mounts:
-        _, escaped, name, *_ = line.split()
-        kinds[os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), escaped))] = name.decode()
     for point, kind in kinds.items():
         if kind in _WITHOUT_FILES or point.startswith(("/sys/", "/proc/")) or is_networked(point):
             continue

@@ -88,7 +88,7 @@ class Family:
                 return "time"
         if self._memory_limit:
             if time.monotonic() - self._listed > _FAMILY_CHECK_SECONDS:
-                self._members, self._listed = [self._script, *_descendants(self._script)], time.monotonic()
+                self._members, self._listed = [self._script, *descendants(self._script)], time.monotonic()
             if sum(map(proc.resident_bytes, self._members)) > self._memory_limit:
                 return "memory"
         return None
@@ -121,7 +121,7 @@ def kill_descendants() -> None:
             os.wait()
 
 
-def _descendants(ancestor: int) -> list[int]:
+def descendants(ancestor: int) -> list[int]:
     children = defaultdict(list)
     for pid in proc.pids():
         if fields := proc.status(pid):

@@ -5,6 +5,9 @@ one. So runs' folders are made directly in a system folder that has no project a
 
 A run's folder has the same path on every runner, because scripts put paths in their output and their prompts, and
 a replay has to match. A lock says which attempt a folder is for.
+
+Runners on one machine also share the paths that `tempfile` gives a run. So if an earlier attempt does not let go, as when
+its runner is paused, the next one ends all its processes before it starts.
 """
 
 from __future__ import annotations
@@ -15,12 +18,16 @@ import hmac
 import logging
 import os
 import shutil
+import signal
 import stat
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from lookahead.core.nodes import TRYOUT
+from lookahead.process import proc
+from lookahead.runner import family
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +35,8 @@ CHOICE = "LOOKAHEAD_RUN_FOLDERS"
 _PLACES = ("/var/tmp", "/tmp", "/dev/shm")  # The first is on a disk, where the others may be in memory.
 _PREFIX = "lookahead-run-"
 _PAUSES = 0.05, 0.1, 0.2, 0.4, 0.5, 0.0  # Seconds for an attempt that has just been cut off to let go.
+_LABEL = "user.lookahead"  # A folder's attribute: its attempt's epoch, and the id and birth of the script's keeper.
+_DYING_SECONDS = 10.0
 _PROJECT_MARKS = (
     *(".git", ".hg", ".svn", ".jj", ".bzr", ".dvc", ".env", ".envrc", ".editorconfig", ".python-version", ".venv"),
     *("pyproject.toml", "setup.py", "setup.cfg", "tox.ini", "pytest.ini", "conftest.py", "ruff.toml", ".ruff.toml"),
@@ -44,6 +53,11 @@ class Folder:
         """Move it there under a new name, which frees its path for the run's next attempt."""
         self.locked = self.locked.rename(parent / os.urandom(10).hex())
 
+    def label(self, epoch: int, keeper: tuple[int, ...]) -> None:
+        """Let a later attempt end this keeper's processes and take the path. With no identity, forbid that."""
+        with suppress(OSError):  # On a disk without attributes, the later attempt gets another path.
+            os.setxattr(self.lock, _LABEL, b"%d %d %d" % (epoch, *keeper) if keeper else b"")
+
     @property
     def path(self) -> Path:
         return self.locked / "script"
@@ -55,7 +69,7 @@ class Folders:
         self._key, self.root = key, choose_root()
 
     async def claim(self, run: str, epoch: int) -> Folder:
-        """Its `path` does not exist yet. It is another path only if an older attempt still lives on this machine."""
+        """Its `path` does not exist yet. It is another path only if an attempt on this machine has to live on."""
         name = _PREFIX + hmac.digest(self._key, run.encode(), "sha256").hex()[:20]
         spare = f"{name}-{epoch}-{os.urandom(4).hex()}"
         pauses = (0.0, 0.0) if epoch == TRYOUT else _PAUSES
@@ -68,6 +82,8 @@ class Folders:
                 await self.release(folder)
             else:
                 await asyncio.sleep(pause)
+                if pause == max(_PAUSES):
+                    await asyncio.to_thread(_evict, self.root / name, epoch)
         raise OSError(f"cannot get an empty folder in {self.root}")
 
     def claim_any(self) -> Folder:
@@ -124,6 +140,33 @@ def _lock(path: Path) -> Folder | None:
     return None
 
 
+def _evict(path: Path, epoch: int) -> None:
+    """End the processes of an attempt before this `epoch` that has the folder, and move that away."""
+    with suppress(OSError, ValueError):
+        label = os.getxattr(path, _LABEL, follow_symlinks=False)
+        its_epoch, keeper, born = map(int, label.split())
+        if its_epoch >= epoch or path.lstat().st_uid != os.getuid():
+            return
+        deadline = time.monotonic() + _DYING_SECONDS
+        while proc.identity(keeper) == (keeper, born) and (alive := list(filter(_lives, family.descendants(keeper)))):
+            if time.monotonic() > deadline:
+                return
+            for pid in alive:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            time.sleep(0.005)
+        if os.getxattr(path, _LABEL, follow_symlinks=False) == label:
+            path.rename(_unused_beside(path))
+
+
+def _lives(pid: int) -> bool:
+    return proc.status(pid)[:1] not in ([], [b"Z"])
+
+
+def _unused_beside(path: Path) -> Path:
+    return path.with_name(_PREFIX + os.urandom(10).hex())
+
+
 def _is_still_there(folder: Folder) -> bool:
     """Once it is gone, the next attempt may make another at its path."""
     try:
@@ -133,6 +176,12 @@ def _is_still_there(folder: Folder) -> bool:
 
 
 def _delete(folder: Folder) -> None:
+    """It first frees the path, since a large folder takes long. A later attempt may have done that, and have the path."""
+    unused = _unused_beside(folder.locked)
+    with suppress(OSError):
+        folder.locked = Path(os.readlink(f"/proc/self/fd/{folder.lock}"))
+        if _is_still_there(folder):
+            folder.locked = folder.locked.rename(unused)
     shutil.rmtree(folder.locked, ignore_errors=True)
     if _is_still_there(folder):  # It has read-only folders, as Go's module cache does.
         for parent, names, _ in os.walk(folder.locked):

@@ -50,6 +50,7 @@ class Started(NamedTuple):
     """The script sends this itself, so the kernel adds the id by which the runner knows it."""
 
     pid: int  # As the script knows it.
+    keeper: tuple[int, ...] = ()  # The identity of its keeper, unless that is inside walls.
 
 
 @record

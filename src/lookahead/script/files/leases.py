@@ -72,6 +72,14 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
         recorder.add(notes.GONE, attempt)
 
 
+def end_those_here(earlier: Earlier) -> None:
+    """Kill the earlier scripts that are within reach, since this one is about to use their temporary paths."""
+    for attempt, began in enumerate(earlier.attempts):
+        if began.host == machine()[1]:
+            with raw.permit:
+                _end(earlier, attempt)
+
+
 def _end(earlier: Earlier, attempt: int) -> bool:
     """Kill an attempt's script if it is within reach. Return whether it is known to be dead."""
     began, here = earlier.attempts[attempt], machine()

@@ -136,7 +136,7 @@ class Authorship:
                 if path in self._busy and path not in unproved:
                     self._touched.add(path)
                     continue
-                old, new = self._known.pop(path, None), stamp_of(path)
+                old, new = self._known.pop(path, None), None if self._is_below_link(path) else stamp_of(path)
                 if not self._zones.is_own(path):  # It was temporary.
                     continue
                 if new:
@@ -148,6 +148,12 @@ class Authorship:
         """Return once any further change is sure to give a file another stamp. Their clock is a coarse one."""
         while 0 <= self._newest - raw.now() < RECENT:
             pause(0.0005)
+
+    def _is_below_link(self, path: str) -> bool:
+        """Tell whether a link has taken the place of a folder above it, so that it now names another file."""
+        while path and not (stamp := self._listing.stamps.get(path := path.rpartition("/")[0])):
+            pass
+        return bool(path and stamp and stat.S_ISLNK(stamp.mode))
 
     def _follow_folder(self, folder: str) -> None:
         if not self._commands and _is_same_folder(self._known[folder], new := stamp_of(folder)):

@@ -22,13 +22,12 @@ from lookahead.record import notes
 from lookahead.script.boundary import transfers
 from lookahead.script.files import trees
 from lookahead.script.files.earlier import is_within
-from lookahead.script.files.folder import indexes, ties
+from lookahead.script.files.folder import indexes, outputs, ties
 from lookahead.script.files.folder.authorship import Authorship
 from lookahead.script.files.folder.changes import LEFT, LOST, Change
 from lookahead.script.files.folder.restoring import Restorer
 from lookahead.script.files.folder.saving import Saver
 from lookahead.script.files.folder.snapshots import Snapshots
-from lookahead.script.files.recorder import Allowance
 from lookahead.script.threads import tasks
 from lookahead.script.threads.baton import get_native_id
 from lookahead.workspace.chunks import Chunks, Unavailable, timer_stopped
@@ -43,8 +42,9 @@ if TYPE_CHECKING:
     from lookahead.script.files.operations import Operations
 
 NEVER, IF_CHEAP, ALWAYS = range(3)
-"""Whether a live run looks for changes at a point. It may always wait for a later one, if replay only comes later too."""
+"""Whether a live run looks for changes at a point. It always does around side effects and commands."""
 
+_FREE_SECONDS, _SHARE = 0.25, 0.02  # What the other looks may take: so much time, and then this share of the run's.
 _GLANCE, _IDLE_GLANCES = 0.001, 3
 _PATIENCE = 10.0  # Seconds for which replay waits for a thread that computes. Each wait in vain quarters that.
 _LAST_GLANCES = 500  # Before a park.
@@ -61,19 +61,23 @@ class Checkpoints:
         self._restorer = Restorer(recorder, authorship, operations.handles, self._chunks, self.databases)
         self._snapshots = Snapshots(recorder, self._restorer, self.changes_of)
         self._notes = recorder.earlier.of(notes.CHECKPOINT)
-        self.places = {note.key: at for at, note in enumerate(self._notes) if note.key}
+        self._places = {note.key: at for at, note in enumerate(self._notes) if note.key}
+        self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
+        for key in [key for key in self._places if key[2:3] == (outputs.OUTPUT,)]:
+            self.output_stops.setdefault(key[:3], []).append(key[3])
         self._applied = 0
         self._is_concluded = not recorder.earlier.attempts
         self._has_old_indexes = not self._is_concluded
         self._epoch = 0  # How many checkpoints have saved anything.
-        self._met: dict[tuple[int, object], int] = {}  # By strand and kind of point: the epoch at the last one.
+        self._met: dict[Key, int] = {}  # By strand and kind of point: the epoch at the last one.
         self._counts: dict[int, dict[int, tuple[int, Counter[Key]]]] = {}  # By scope and strand: a stretch's points.
         self._in_step: dict[int, int] = {}  # By strand: whether to look for changes at its step's end.
         self._ran: set[int] = set()  # The commands that have ended since the last checkpoint.
         self._waiters: set[str] = set()  # The threads that are waiting for the others.
         self._may_be_mapped = False  # By the C code of a tool that replay skips.
         self._is_at_work = self._was_mixed = False
-        self._time, self._patience = Allowance(16, 0.02), _PATIENCE
+        self._patience = _PATIENCE
+        self._cheap_from = monotonic() - _FREE_SECONDS / _SHARE  # By then the run has earned the time that they took.
 
     def begin(self) -> None:
         self._authorship.begin()
@@ -95,12 +99,12 @@ class Checkpoints:
             self.take((), look)
 
     def end_wait(self, wait: Key | None) -> None:
-        """A sleep has ended, or a wait for a command or an errand."""
-        look = ALWAYS if self._commands else NEVER
-        if wait:
-            self.pass_named_point(look, wait, (wait[0], wait[1]) if "command" in wait else (self._recorder.key()[2], ""))
-        else:
-            self.pass_point(look, "wait")
+        """A sleep has ended, or a wait for a command, for its output or for an errand."""
+        look = IF_CHEAP if self._commands else NEVER
+        if not wait:
+            return self.pass_point(look, "wait")
+        is_commands = wait[2:3] in (("command",), (outputs.OUTPUT,))
+        return self.pass_named_point(look, wait, wait[:3] if is_commands else (self._recorder.key()[notes.STRAND],))
 
     def pass_point(self, look: int, kind: str, *detail: object) -> None:
         """This thread or task has come to its next point of this kind."""
@@ -112,10 +116,10 @@ class Checkpoints:
         counts[what] += 1
         self.pass_named_point(look, (*place, *what, counts[what]), (strand, kind))
 
-    def pass_named_point(self, look: int, key: Key, series: tuple[int, object]) -> None:
+    def pass_named_point(self, look: int, key: Key, series: Key) -> None:
         """As `pass_point`, for one that has a name of its own. Those of one `series` come in a fixed order."""
         recorder = self._recorder
-        if (at := self.places.get(key)) is not None:
+        if (at := self._places.get(key)) is not None:
             self._apply(at + 1, is_there=True)
         elif self._is_concluded and (look or self._met.get(series, 0) < self._epoch) and not recorder.is_behind():
             with recorder.lock, recorder.quiet:
@@ -204,7 +208,7 @@ class Checkpoints:
     def take(self, key: Key, look: int) -> bool:
         """Save what has changed, and return whether that took a note."""
         recorder, began = self._recorder, monotonic()
-        if recorder.is_trial or not self._is_concluded or look < (IF_CHEAP if self._time else ALWAYS):
+        if recorder.is_trial or not self._is_concluded or look < (IF_CHEAP if began > self._cheap_from else ALWAYS):
             return False
         with self._at_work() as is_free:
             if not is_free:
@@ -226,7 +230,7 @@ class Checkpoints:
             if look == ALWAYS:
                 self._authorship.await_tick()
             else:
-                self._time.spend(began)
+                self._cheap_from += (monotonic() - began) / _SHARE
         return is_noted
 
     def _note(

@@ -84,6 +84,8 @@ class Saver:
             others = [one for one in {*before, *now} - {path} if authorship.tally(one)]
             tally = sum(map(authorship.tally, (path, *others)))
             keeper = path if path in before else next((one for one in now if one in before), now[0] if now else path)
+            if not new and raw.status(path, follow=False):
+                continue  # A link has replaced its folder.
             if new and keeper != path:
                 change = Change(LINK, path, new.mode, 0, self._recorder.short(keeper))
             else:
@@ -143,14 +145,15 @@ class Saver:
         return Change(LEFT, self._recorder.short(path), 0, found.st_mtime_ns if found else 0, (), tally)
 
     def _save(self, path: str, how: int) -> Change:
-        if not (found := raw.status(path, follow=False)):
-            return Change(GONE, path)
         try:
+            found = posix.lstat(path)
+            if stat.S_ISDIR(found.st_mode) and not posix.access(path, posix.R_OK | posix.X_OK, effective_ids=True):
+                raise PermissionError  # Nothing can be said of what is in it.
             if found.st_size > (min(self._chunks.room, _LARGEST_DATABASE) if how == DATABASE else self._chunks.room):
                 raise OSError
             digests = self._chunks.add(content_of(path, found, how == DATABASE))
             return Change(how, path, found.st_mode, found.st_mtime_ns, digests)
-        except FileNotFoundError:  # A command has just removed it.
+        except (FileNotFoundError, NotADirectoryError):
             return Change(GONE, path)
         except TimeoutError:  # It is from a signal's handler, so the script has to get it.
             raise
