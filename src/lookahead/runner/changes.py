@@ -11,14 +11,13 @@ from __future__ import annotations
 
 import ctypes
 import os
-import re
 import stat
 import struct
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from pathlib import Path
 
+from lookahead.process import mounts
 from lookahead.script.children.keeper_link import CHANGED, REMOVED, UNWATCHED
 from lookahead.script.files.zones import is_networked
 

@@ -1,0 +1,104 @@
+"""A cluster run that is moved after every step has plain Python's output, side effects and files, and never parks."""
+
+import os
+import sys
+
+import pytest
+from moved_programs import PRELUDE, generate
+
+BLOCKS = 8
+SEEDS = range(int(os.environ.get("MOVED_PROGRAMS", 6)))
+
+
+def assert_same_when_moved(scripts, cluster, marks, source, moves):
+    marks.mkdir()
+    script, env = scripts.write(source), {"PY": sys.executable}
+    plain = scripts.plain(script, env=env)
+    moved = scripts.submit(cluster, script, env=env | {"MARKS": str(marks)})
+    assert plain.code == 0, plain.stderr
+    assert (moved.code, moved.stdout) == (0, plain.stdout), moved.stderr
+    assert scripts.effects(moved) == scripts.effects(plain)
+    assert len(os.listdir(marks)) == moves
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_generated_script(scripts, cluster, tmp_path, seed):
+    assert_same_when_moved(scripts, cluster, tmp_path / "marks", generate(seed, BLOCKS), BLOCKS)
+
+
+DATABASE = 'db = sqlite3.connect("rows.db")\ndb.execute("create table t (n)")\n'
+LEAVES_A_LOG = (
+    'import os, sqlite3; db = sqlite3.connect("new"); db.execute("pragma journal_mode = wal"); '
+    'db.execute("create table t as select 7"); os.rename("new", "rows.db"); os.rename("new-wal", "rows.db-wal"); '
+    "os._exit(0)"
+)
+CASES = {  # What the script does before its move, and after.
+    "a command removes what C code wrote": ('c_add("mail", 1), sh("rm mail")', 'print(glob.glob("mail"))'),
+    "lines are appended beside a command": (
+        'file, p = open("a", "a"), job()\nprint(ask("a"), file=file), file.close(), finish(p)',
+        'sh("cat a")',
+    ),
+    "a command ends within a transaction": (
+        DATABASE + 'p, q = job(), job()\ndb.execute("insert into t values (1)"), finish(p), db.commit(), finish(q)\n'
+        'p = job(sql("insert into t values (3)"))\ndb.execute("insert into t values (2)"), db.commit(), finish(p)',
+        "print(rows())",
+    ),
+    "C code extends a file beside a command": (
+        'p = subprocess.Popen("until test -e done; do sleep 0.01; done", shell=True)\n'
+        'sizes = [c_add("a", ask(word)) for word in "abcd"]\nadd("done", 1), p.wait()',
+        'print(sizes, c_read("a"))',
+    ),
+    "C code reads what a running command has announced": (
+        'add("a", 1)\np = job("echo 2 > a; echo ready; until test -e done; do sleep 0.01; done; echo 3 > a", stdout=-1)\n'
+        'p.stdin.close(), p.stdout.readline(), print(c_read("a")), add("done", 1), p.wait()',
+        'print(c_read("a"))',
+    ),
+    "a target is newer than its database": (
+        DATABASE + 'sh("sleep 0.02; touch target")',
+        'sh("find rows.db -newer target")',
+    ),
+    "a file is named after the process": (
+        'add(f"part-{os.getpid()}", 1), sh("true"), c_add(f"part-{os.getpid()}c", 1), sh("true")',
+        'print(len(glob.glob("part-*")), c_read(f"part-{os.getpid()}c"))',
+    ),
+    "a skipped tool makes a temporary folder": (
+        "import lookahead, multiprocessing\n@lookahead.tool\ndef prepare():\n"
+        '    add((folder := tempfile.mkdtemp()) + "/a", 1)\n'
+        '    (worker := multiprocessing.get_context("fork").Process()).start(), worker.join()\n'
+        '    return folder\nfolder = prepare()\nadd(folder + "/a", 2)',
+        'sh("cat a; rm -r $PWD", cwd=folder)',
+    ),
+    "a command links to an open file": (
+        'file = open("b", "a", buffering=1)\nprint(1, file=file), sh("ln b a"), print(2, file=file)',
+        'print(3, file=file), sh("cat a b")',
+    ),
+    "a command replaces a database and its log": (
+        DATABASE + f'db.close(), subprocess.run([os.environ["PY"], "-c", {LEAVES_A_LOG!r}])',
+        'db = sqlite3.connect("rows.db")\nprint(rows())',
+    ),
+    "a log is followed": (
+        'add("log", 1)\np, log = job("echo 2 >> log"), open("log")\nprint(log.read()), finish(p), print(log.read())\n'
+        'sh("echo 3 >> log; mv log old")',
+        'sh("echo 4 >> old"), print(log.read())',
+    ),
+    "a command moves the working folder": (
+        'os.mkdir("now"), os.chdir("now"), sh("cd ..; mv now old; mkdir now")',
+        "print(os.path.basename(os.getcwd()))",
+    ),
+    "git compares inodes": (
+        'sh("git init -q repo; cd repo; echo a > a; touch -d yesterday a; git add a; sleep 1.1")',
+        'sh("git -C repo diff-files --name-only")',
+    ),
+    "a module is imported before a command rewrites it": (
+        'sys.path.insert(0, os.getcwd()), add("limits.py", "most = 1")\n'
+        'p = subprocess.Popen("until test -e done; do sleep 0.01; done; echo most = 22 > limits.py", shell=True)\n'
+        'ask("a"), ask("b")\nimport limits\nadd("done", 1), p.wait()',
+        "print(limits.most)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_script_in_which(scripts, cluster, tmp_path, case):
+    source = PRELUDE + "\nstep(1)\n".join(CASES[case])
+    assert_same_when_moved(scripts, cluster, tmp_path / "marks", source, 1)
