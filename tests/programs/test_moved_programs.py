@@ -49,7 +49,8 @@ CASES = {  # What the script does before its move, and after.
         'print(sizes, c_read("a"))',
     ),
     "C code reads what a running command has announced": (
-        'add("a", 1)\np = job("echo 2 > a; echo ready; until test -e done; do sleep 0.01; done; echo 3 > a", stdout=-1)\n'
+        'add("a", 1)\n'
+        'p = job("echo 2 > a; echo ready; until test -e done; do sleep 0.01; done; echo 3 > a", stdout=-1)\n'
         'p.stdin.close(), p.stdout.readline(), print(c_read("a")), add("done", 1), p.wait()',
         'print(c_read("a"))',
     ),

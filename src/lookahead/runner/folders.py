@@ -6,8 +6,8 @@ one. So runs' folders are made directly in a system folder that has no project a
 A run's folder has the same path on every runner, because scripts put paths in their output and their prompts, and
 a replay has to match. A lock says which attempt a folder is for.
 
-Runners on one machine also share the paths that `tempfile` gives a run. So if an earlier attempt does not let go, as when
-its runner is paused, the next one ends all its processes before it starts.
+Runners on one machine also share the paths that `tempfile` gives a run. So if an earlier attempt does not let go, as
+when its runner is paused, the next one ends all its processes before it starts.
 """
 
 from __future__ import annotations
@@ -176,7 +176,7 @@ def _is_still_there(folder: Folder) -> bool:
 
 
 def _delete(folder: Folder) -> None:
-    """It first frees the path, since a large folder takes long. A later attempt may have done that, and have the path."""
+    """It first frees the path, since a large folder takes long. A later attempt may have taken it already."""
     unused = _unused_beside(folder.locked)
     with suppress(OSError):
         folder.locked = Path(os.readlink(f"/proc/self/fd/{folder.lock}"))

@@ -37,7 +37,7 @@ class Home:
     is_fresh: bool  # The working folder has nothing from an earlier attempt.
     is_local = False  # This attempt writes its record to this machine's disk, and has a sidecar for its gateway.
     state = ""  # The folder in which a local run keeps its record and its copies of files.
-    new_folders: tuple[str, ...] = ()  # Those besides its own that each attempt has to itself, with no slash at the end.
+    new_folders: tuple[str, ...] = ()  # Those besides its own that each attempt has to itself, with no final slash.
     mounts: frozenset[str] = frozenset()  # What lies within those, and is not new.
     room: Room
     saves: tuple[int, float]  # How many changes to files may each wait for a save, and then what share of the time.

@@ -20,8 +20,8 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
 
     from lookahead.script.children.commands import Command
-    from lookahead.script.files.recorder import Recorder
     from lookahead.script.files.folder.checkpoints import Checkpoints
+    from lookahead.script.files.recorder import Recorder
 
 _MOST_FILES = 50_000
 

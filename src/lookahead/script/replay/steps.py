@@ -10,7 +10,7 @@ from time import time
 
 from lookahead.core.identity import digest
 from lookahead.process.threads import RLock, get_ident
-from lookahead.record import trail
+from lookahead.record import notes, trail
 from lookahead.record.facts import Facts
 from lookahead.record.past import Diverged
 from lookahead.record.trail import Step
@@ -57,6 +57,7 @@ class Steps(Position):
         """`call_id` gives that of the tool call around a scope. A trial, as by `verify`, only follows the record."""
         super().__init__(strands)
         self.journal, self.order, self.call_id, self.is_trial = journal, order, call_id, is_trial
+        self.is_tryout = notes.LIVES() in past.notes  # The run's live script goes on elsewhere.
         self.count = past.last_step  # The number of the latest step of any attempt.
         self.facts, self.lacks = Facts(past.root.inputs, journal.add), past.lacks
         self.listeners, self.history, self.settled = Listeners(), History(past), Settlements(past, journal)
@@ -352,6 +353,8 @@ class Visit:
             self.park_cut_short()  # Its task has not cancelled it this time.
         if steps.is_trial:
             self.park("is a call that the run did not make or did not finish, and verify makes none")
+        if steps.is_tryout and self.is_repeat:
+            self.park("is under way in the run's live script")
         if self.is_repeat:
             yield from steps.order.await_rest()  # It never ended, so it comes after all that other threads recorded.
             before_repeat()
@@ -359,7 +362,7 @@ class Visit:
                 steps.catch_up()
         if self.verdict == verdicts.NOT_DONE:
             steps.settled.spend(self.name)
-        if is_effect:
+        if is_effect or steps.is_tryout:  # That never hears that a new crossing is saved, so it makes none.
             steps.journal.save()
         else:
             steps.journal.flush()

@@ -52,7 +52,9 @@ def order_tasks(steps: Steps, transports: Any, woken: Callable[[Any], None]) -> 
         scope, strand = steps.scope.get(), steps.strands.current()
         if not (steps.detached or scope.is_unrecorded) and timers.is_scripts(sys._getframe(2), strand):
             name = strand.name, scope.number, strand.next("command", scope.number)
-            transport._lookahead = [_Channel(steps, loop, scope.number, hash((*name, fd)), woken) for fd in (_EXIT, 1, 2)]
+            transport._lookahead = [
+                _Channel(steps, loop, scope.number, hash((*name, fd)), woken) for fd in (_EXIT, 1, 2)
+            ]
         initialise(transport, loop, *args, **kwargs)
 
     @wrap(transports.BaseSubprocessTransport, "_process_exited")

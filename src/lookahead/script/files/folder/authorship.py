@@ -109,7 +109,8 @@ class Authorship:
             tallies = self._by_tools.pop(step, None)
             if not (tallies and is_skipped):
                 return set()
-            for counter in self._tallies, *(self._by_tools.get(one.scope.number) for one in self._recorder.steps.bodies()):
+            outer = [self._by_tools.get(one.scope.number) for one in self._recorder.steps.bodies()]
+            for counter in self._tallies, *outer:
                 if counter is not None:
                     counter.subtract(tallies)
             return set(tallies)

@@ -345,7 +345,7 @@ class Checkpoints:
 
     @contextmanager
     def _at_work(self) -> Iterator[bool]:
-        """Keep this work off the script's timers. Gives False if a destructor or a handler has interrupted such work."""
+        """Keep this work off the script's timers. Gives False if a destructor or handler has interrupted such work."""
         recorder = self._recorder
         with recorder.lock, recorder.quiet:
             if self._is_at_work:
