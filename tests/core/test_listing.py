@@ -83,8 +83,8 @@ def test_random_changes_are_all_found(watched, tmp_path, seed):
 
 
 def test_only_what_was_touched_is_looked_at(watched, tmp_path, monkeypatch):
-    looked, plain = [], listing._stamp_of
-    monkeypatch.setattr(listing, "_stamp_of", lambda path: looked.append(path) or plain(path))
+    looked, plain = [], listing.stamp_of
+    monkeypatch.setattr(listing, "stamp_of", lambda path: looked.append(path) or plain(path))
     append(file := str(tmp_path / "d1/f1"))
     assert list(watched.refresh([str(tmp_path)], True)) == [file]
     assert sorted(looked) == [str(tmp_path), file]

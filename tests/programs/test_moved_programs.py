@@ -4,7 +4,7 @@ import os
 import sys
 
 import pytest
-from moved_programs import PRELUDE, generate
+from programs.moved_programs import PRELUDE, generate
 
 BLOCKS = 8
 SEEDS = range(int(os.environ.get("MOVED_PROGRAMS", 6)))

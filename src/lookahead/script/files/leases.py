@@ -2,18 +2,13 @@
 
 from __future__ import annotations
 
-import posix
 import posixpath
 import sys
 from _io import FileIO
-from _signal import SIGKILL
 from _weakref import ref
-from contextlib import suppress
-from time import monotonic, sleep
 
-from lookahead.process import proc
 from lookahead.record import notes
-from lookahead.script.files import raw
+from lookahead.script.files.earlier_scripts import end, namespace
 from lookahead.script.files.recorder import machine
 
 TYPE_CHECKING = False
@@ -22,12 +17,9 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.record.notes import Note
-    from lookahead.script.files.earlier import Earlier
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.operations import Operations
     from lookahead.script.files.recorder import Recorder
-
-_DYING_SECONDS = 10.0  # A script that outlasts its killing by this much is stuck in the kernel, perhaps in a write.
 
 
 def take_deaths(saved: list[Note]) -> tuple[list[Note], dict[int, int]]:
@@ -55,14 +47,14 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
     out of reach, the run parks. A node has seen the `dead` attempts end.
     """
     recorder, earlier = operations.recorder, operations.earlier
-    recorder.add(notes.NAMESPACE, len(earlier.attempts), _namespace())
+    recorder.add(notes.NAMESPACE, len(earlier.attempts), namespace())
     gone = {note.attempt for note in earlier.of(notes.GONE)}
     for attempt in range(len(earlier.attempts)) if earlier.disks else ():
         if attempt in gone or attempt in dead:
             continue
         path = _being_changed(operations, attempt) if attempt == earlier.last_writer else None
         is_same_host = earlier.attempts[attempt].host == machine()[1]
-        if ((path or is_same_host) and _end(earlier, attempt)) or attempt != earlier.last_writer:
+        if ((path or is_same_host) and end(earlier, attempt)) or attempt != earlier.last_writer:
             continue
         if path:
             recorder.refuse(
@@ -70,37 +62,6 @@ def outlive(operations: Operations, dead: Container[int]) -> None:
                 "known to be dead. If it is only frozen, it may make that change when it wakes"
             )
         recorder.add(notes.GONE, attempt)
-
-
-def end_those_here(earlier: Earlier) -> None:
-    """Kill the earlier scripts that are within reach, since this one is about to use their temporary paths."""
-    for attempt, began in enumerate(earlier.attempts):
-        if began.host == machine()[1]:
-            with raw.permit:
-                _end(earlier, attempt)
-
-
-def _end(earlier: Earlier, attempt: int) -> bool:
-    """Kill an attempt's script if it is within reach. Return whether it is known to be dead."""
-    began, here = earlier.attempts[attempt], machine()
-    boot, name, process = began.boot, began.host, began.process
-    if boot != here[0] or not process:
-        return bool(boot != here[0] and name == here[1])  # The machine has restarted.
-    namespaces = [note.inode for note in earlier.of(notes.NAMESPACE) if note.attempt == attempt]
-    if namespaces[-1] != _namespace() if namespaces else name != here[1]:  # It is in another container.
-        return False
-    pid, deadline = process[0], monotonic() + _DYING_SECONDS
-    while proc.identity(pid) == process[:2] and proc.status(pid)[:1] not in ([], [b"Z"]):
-        if monotonic() > deadline:
-            return False
-        with suppress(OSError):
-            posix.kill(pid, SIGKILL)
-        sleep(0.005)
-    return True
-
-
-def _namespace() -> int:
-    return sum(raw.stamp(raw.status("/proc/self/ns/pid"))[:1])
 
 
 def _being_changed(operations: Operations, attempt: int) -> str | None:

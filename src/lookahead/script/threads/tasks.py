@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-from _contextvars import ContextVar
-
+from lookahead.script.threads import errands
 from lookahead.script.threads.waiting import await_out, sit_out
 
 TYPE_CHECKING = False
@@ -14,8 +13,6 @@ if TYPE_CHECKING:
     from lookahead.script.calls.last_steps import LastSteps
     from lookahead.script.ordering.waits import Waits
     from lookahead.script.replay.steps import Steps
-
-_errand: ContextVar[Errand | None] = ContextVar("lookahead.errand", default=None)
 
 
 class Errand:
@@ -33,7 +30,7 @@ class Errand:
     def take_over(self) -> None:
         self._become_task()
         self._share_watch()
-        _errand.set(self)
+        errands.current.set(self)
 
     async def go_on(self) -> None:
         steps, owed, self.owed = self._steps, self.owed, []
@@ -47,13 +44,9 @@ class Errand:
             self._woken(wait[0])
 
 
-def is_on_errand() -> bool:
-    return _errand.get() is not None
-
-
 def wake(steps: Steps, wait: tuple[object, ...], is_replaying: bool, is_new: bool) -> None:
     """A part of a response has come."""
-    if errand := _errand.get():
+    if errand := errands.current.get():
         errand.owed.append((wait, is_replaying, is_new))
     else:
         sit_out(steps.order.wake(wait, is_replaying, is_new, is_idle=False))

@@ -22,28 +22,32 @@ from lookahead.record import notes
 from lookahead.script.boundary import transfers
 from lookahead.script.files import trees
 from lookahead.script.files.earlier import is_within
-from lookahead.script.files.folder import indexes, outputs, ties
+from lookahead.script.files.folder import indexes, ties
 from lookahead.script.files.folder.authorship import Authorship
 from lookahead.script.files.folder.changes import LEFT, LOST, Change
 from lookahead.script.files.folder.restoring import Restorer
 from lookahead.script.files.folder.saving import Saver
 from lookahead.script.files.folder.snapshots import Snapshots
-from lookahead.script.threads import tasks
+from lookahead.script.threads import errands
 from lookahead.script.threads.baton import get_native_id
 from lookahead.workspace.chunks import Chunks, Unavailable, timer_stopped
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterable, Iterator
+    from collections.abc import Callable, Collection, Iterable, Iterator
     from typing import Any
 
     from lookahead.record.notes import Key, Note
+    from lookahead.script.files.contents import Contents
     from lookahead.script.files.handle import Handle
-    from lookahead.script.files.operations import Operations
+    from lookahead.script.files.handles import Handles
+    from lookahead.script.files.recorder import Recorder
+    from lookahead.script.files.zones import Zones
 
 NEVER, IF_CHEAP, ALWAYS = range(3)
 """Whether a live run looks for changes at a point. It always does around side effects and commands."""
 
+OUTPUT = "output"  # In the name of a point at which the script has read from a command.
 _FREE_SECONDS, _SHARE = 0.25, 0.02  # What the other looks may take: so much time, and then this share of the run's.
 _GLANCE, _IDLE_GLANCES = 0.001, 3
 _PATIENCE = 10.0  # Seconds for which replay waits for a thread that computes. Each wait in vain quarters that.
@@ -51,19 +55,20 @@ _LAST_GLANCES = 500  # Before a park.
 
 
 class Checkpoints:
-    def __init__(self, operations: Operations) -> None:
-        self._operations, self._zones, self._commands = operations, operations.zones, operations.commands
-        self._recorder = recorder = operations.recorder
-        self._chunks = Chunks(recorder.parts.link, operations.contents)
+    def __init__(
+        self, recorder: Recorder, contents: Contents, handles: Handles, zones: Zones, commands: Collection[int]
+    ) -> None:
+        self._recorder, self._handles, self._zones, self._commands = recorder, handles, zones, commands
+        self._chunks = Chunks(recorder.parts.link, contents)
         self._authorship = authorship = Authorship(recorder, self._zones, self._commands)
-        self._saver = Saver(recorder, authorship, operations.handles, self._chunks)
+        self._saver = Saver(recorder, authorship, handles, self._chunks)
         self.databases = self._saver.databases
-        self._restorer = Restorer(recorder, authorship, operations.handles, self._chunks, self.databases)
+        self._restorer = Restorer(recorder, authorship, handles, self._chunks, self.databases)
         self._snapshots = Snapshots(recorder, self._restorer, self.changes_of)
         self._notes = recorder.earlier.of(notes.CHECKPOINT)
         self._places = {note.key: at for at, note in enumerate(self._notes) if note.key}
         self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
-        for key in [key for key in self._places if key[2:3] == (outputs.OUTPUT,)]:
+        for key in [key for key in self._places if key[2:3] == (OUTPUT,)]:
             self.output_stops.setdefault(key[:3], []).append(key[3])
         self._applied = 0
         self._is_concluded = not recorder.earlier.attempts
@@ -93,7 +98,7 @@ class Checkpoints:
         if begins:
             self._in_step[strand] = look
         look = ALWAYS if self._commands else look
-        if begins or not tasks.is_on_errand():
+        if begins or not errands.current.get():
             self.pass_point(look, "step")
         else:  # On replay, this thread comes here before its task's turn.
             self.take((), look)
@@ -103,7 +108,7 @@ class Checkpoints:
         look = IF_CHEAP if self._commands else NEVER
         if not wait:
             return self.pass_point(look, "wait")
-        is_commands = wait[2:3] in (("command",), (outputs.OUTPUT,))
+        is_commands = wait[2:3] in (("command",), (OUTPUT,))
         return self.pass_named_point(look, wait, wait[:3] if is_commands else (self._recorder.key()[notes.STRAND],))
 
     def pass_point(self, look: int, kind: str, *detail: object) -> None:
@@ -238,7 +243,7 @@ class Checkpoints:
     ) -> None:
         recorder, temporary = self._recorder, self._zones.temporary
         tops = sorted({_top(path, temporary) for path in saved if is_within(path, temporary)})
-        tied = ties.note(self._operations, saved) if saved else ()
+        tied = ties.note(recorder, self._handles, self._zones, saved) if saved else ()
         recorder.add(notes.CHECKPOINT, key, is_alone, running, bool(saved), tops, tied, changes, *manifest)
         self._was_mixed = not is_alone and (self._was_mixed or bool(saved or running))
         self._authorship.unsettled.clear() if is_alone else self._authorship.unsettled.update(saved)
@@ -316,7 +321,7 @@ class Checkpoints:
                     self._zones.adopt(top)
                 restorer.hold_to(its_changes, bool(note.running), is_exact)
                 if note.ties:
-                    ties.follow(self._operations, note.ties, is_exact, restorer.waiting)
+                    ties.follow(recorder, self._handles, note.ties, is_exact, restorer.waiting)
             if had_commands:
                 restorer.drop_extra(is_exact)
 

@@ -9,6 +9,8 @@ from _io import FileIO
 from _weakref import ref
 from bisect import bisect
 
+from lookahead.script.files.folder.checkpoints import OUTPUT
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -16,7 +18,7 @@ if TYPE_CHECKING:
 
     from lookahead.script.files.tracker import Files
 
-OUTPUT, _END = "output", -1
+_END = -1
 
 
 def follow(files: Files, command: int, fd: int, file: Any) -> None:

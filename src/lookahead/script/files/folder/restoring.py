@@ -86,10 +86,12 @@ class Restorer:
                 self._extra.remove(extra.pop())
                 self._absent[path] = _RENAMED
             elif path in self._made and change.how != DATABASE and not may_replace:
-                if (had_commands or path in self._doubts or path in self.waiting) and not self._is_as(change):
-                    self._doubts[path] = _SHARED
-                else:
+                if self._is_as(change):  # So what the run did to it next can follow.
                     self._doubts.pop(path, None)
+                    if _inode(path) not in self._held:
+                        self._made.discard(path)
+                elif had_commands or path in self._doubts or path in self.waiting:
+                    self._doubts[path] = _SHARED
                 self.waiting.pop(path, None)
             else:
                 is_own_file = change.how == NEW and path in self._made and not change.origin
@@ -113,7 +115,7 @@ class Restorer:
     def settle(self, is_exact: bool = False) -> None:
         """Put in place each waiting change whose time has come."""
         due = []
-        for path, changes in list(self.waiting.items()):
+        for path, changes in self.waiting.copy().items():
             ready = [at for at, change in enumerate(changes) if is_exact or self._is_due(change)]
             if ready:
                 change, self.waiting[path] = changes[ready[-1]], changes[ready[-1] + 1 :]

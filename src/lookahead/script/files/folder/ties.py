@@ -16,13 +16,15 @@ if TYPE_CHECKING:
     from collections.abc import Collection
     from typing import Any
 
-    from lookahead.script.files.operations import Operations
+    from lookahead.script.files.handles import Handles
+    from lookahead.script.files.recorder import Recorder
+    from lookahead.script.files.zones import Zones
 
 
-def note(operations: Operations, saved: Collection[str]) -> Any:
+def note(recorder: Recorder, handles: Handles, zones: Zones, saved: Collection[str]) -> Any:
     """Return what `follow` needs, after a checkpoint that has `saved` these paths."""
-    recorder, opened, folder = operations.recorder, [], ""
-    for handle in operations.handles.all():
+    opened, folder = [], ""
+    for handle in handles.all():
         if handle.path in saved and handle.scratch < 0:
             with suppress(OSError, IndexError):  # Another thread may be closing it.
                 if _inode(handle.path) != handle.backing:
@@ -30,7 +32,7 @@ def note(operations: Operations, saved: Collection[str]) -> Any:
                     if _inode(path) != handle.backing:
                         has_name = posix.fstat(handle.fds[0]).st_nlink
                         path = next((one for one in saved if has_name and _inode(one) == handle.backing), "")
-                    if path and not operations.zones.is_own(path):
+                    if path and not zones.is_own(path):
                         continue
                     handle.path = path
                 opened.append((handle.number, recorder.short(handle.path), posix.lseek(handle.fds[0], 0, os.SEEK_CUR)))
@@ -39,11 +41,10 @@ def note(operations: Operations, saved: Collection[str]) -> Any:
     return (folder, opened) if folder or opened else ()
 
 
-def follow(operations: Operations, ties: Any, is_exact: bool, waiting: Collection[str]) -> None:
+def follow(recorder: Recorder, handles: Handles, ties: Any, is_exact: bool, waiting: Collection[str]) -> None:
     """Replay has put a checkpoint in place, but for the `waiting` paths."""
-    recorder, handles = operations.recorder, operations.handles
     folder, opened = ties
-    if folder and (is_exact or not _is_replaying_chdir(operations)):
+    if folder and (is_exact or not _is_replaying_chdir(recorder)):
         with suppress(OSError):
             posix.chdir(recorder.full(folder))
     by_number = {handle.number: handle for handle in handles.all()}
@@ -60,9 +61,9 @@ def follow(operations: Operations, ties: Any, is_exact: bool, waiting: Collectio
                 posix.lseek(handle.fds[0], offset, os.SEEK_SET)
 
 
-def _is_replaying_chdir(operations: Operations) -> bool:
+def _is_replaying_chdir(recorder: Recorder) -> bool:
     """Tell whether the script may enter that folder by itself, which another thread has to do in its own time."""
-    return any("chdir" in key and answers for key, answers in operations.earlier.answers.copy().items())
+    return any("chdir" in key and answers for key, answers in recorder.earlier.answers.copy().items())
 
 
 def _inode(path: str) -> int:
