@@ -2,6 +2,7 @@
 
 import bz2
 import os
+import resource
 
 import pytest
 
@@ -116,6 +117,7 @@ def test_a_finished_run_does_not_empty_such_a_file(attempts, tmp_path):
     assert (attempts.cwd / "out").read_text() == written != ""
 
 
+@pytest.mark.xfail(not hasattr(resource, "prlimit"), reason="settle needs it, and older builds by conda lack it")
 def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):
     server = "class Server:\n    def __del__(self): self.child.kill(), self.child.wait()\n"
     attempts.write(f"{server}{IDLE}(server := Server()).child = child\nopen('config').close()\nprint('done')")

@@ -14,6 +14,8 @@ from lookahead.process import proc
 from lookahead.record import trail
 from lookahead.script.children import leftovers
 
+_CLOCK_BOOTTIME = 7  # Some of conda's builds of Python lack its name.
+
 
 def kill_family(script: int) -> None:
     """Kill a script and all below it. Each is stopped first, or it could start another unseen."""
@@ -34,7 +36,7 @@ def still_at(key: str, saved: Sequence[bytes]) -> list[int]:
     steps = [entry for entry in entries if type(entry) is trail.Step and trail.name_of(entry) == key]
     if sys.platform != "linux" or not steps or steps[-1].name != "subprocess":
         return []
-    booted, found = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME), []
+    booted, found = time.time() - time.clock_gettime(_CLOCK_BOOTTIME), []
     for pid in proc.pids():
         with suppress(OSError):
             if leftovers.is_marked(pid, entries[0].seed) and (born := leftovers.birth(pid)):

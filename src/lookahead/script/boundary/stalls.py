@@ -35,7 +35,9 @@ if TYPE_CHECKING:
 
 
 AIOHTTPS = "TimeoutHandle.__call__"  # `transport.aiohttp_total` keeps the waits for slots off this one.
-_TIMEOUTS = frozenset({"Timeout._on_timeout", "_release_waiter", AIOHTTPS, "CancelScope._timeout"})
+_TIMEOUTS = frozenset(
+    {"Timeout._on_timeout", "_release_waiter", "_AsCompletedIterator._handle_timeout", AIOHTTPS, "CancelScope._timeout"}
+)
 """What asyncio, aiohttp and anyio call when a library's timeout runs out."""
 _END_OF_SLEEP = "_set_result_unless_cancelled"
 _MOMENT, _POLL_SECONDS = 0.001, 0.01
