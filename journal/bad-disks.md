@@ -21,3 +21,7 @@ Nine bugs had one cause: something other than the disk's own evidence decided wh
 What is left: a server that is stopped on purpose keeps its trust if it gets back to where it was last seen, up to a second before.
 Damage within that last second, at that very stop, goes unseen unless the other replica with those commits votes. So does such damage at a
 crash, if an absent standby came, acknowledged those commits alone, and left again, all between two looks of the primary's node.
+
+Three loads of 200 s with killed, paused, old and empty replicas finished 465 runs, and parked none. In one, the checker flagged four steps as not built on one
+saved result. Lookahead chains calls on answers that are not saved yet, four in a stall of 2 s, and a lost gateway leaves those as extra requests. A repeat that told
+the two apart found one such request, and no wrong result. That the first four were of that kind is inferred.
