@@ -6,5 +6,5 @@
 - **Fix:** It gives it up before any call inside it waits for another quota, and takes one again for a socket or command. An
   idle task does so after 10 s for any call of its script.
 - **Test:** `tests/script/test_slots.py`, `test_a_tool_gives_its_slot_to_others_while_it_waits_for_another_quota`.
-- **Cost:** An `async` tool that then uses a socket cannot wait for its slot. A tool with a command running gives way only
+- **Cost:** An `async` tool that then uses a socket cannot wait for its slot. A tool that has used a socket or a command gives way only
   after 10 minutes.

@@ -248,3 +248,26 @@ def test_a_timer_that_may_be_for_any_call_is_not_held(scripts, source):
 @pytest.mark.xfail(raises=AssertionError, reason="it looks like a retry after a deadline")
 def test_samples_that_each_follow_a_clock_reading_do_not_park(scripts):
     assert run(scripts, SAMPLES.replace("range(2)", "range(1)"))[0].code == 0
+
+
+FREED = """
+threading.Thread(target=post, args=["set"]).start()
+"""
+RACE = """
+async def main():
+    tasks = [asyncio.create_task(each) for each in (asyncio.to_thread(post, "quick/a"), asyncio.sleep(SECONDS / 2))]
+    print((await asyncio.wait(tasks, return_when="FIRST_COMPLETED"))[0].pop().result())
+asyncio.run(main())
+"""
+PIPE = """
+items = multiprocessing.Queue()
+pool.submit(lambda: items.put(post("quick/a"))), print(items.get(timeout=SECONDS / 2))
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="nothing holds these timers")
+@pytest.mark.parametrize(
+    "source", [RACE, PIPE, "signal.alarm(2), print(post('quick/a'))"], ids=["sleep", "pipe", "alarm"]
+)
+def test_no_other_timer_counts_it(scripts, source):
+    assert run(scripts, FREED + source)[0].stdout == "answered\n"

@@ -144,6 +144,8 @@ class Dropping(Provider):
         await asyncio.sleep(3)
         if key.startswith("run"):
             yield Part(key, 0, b"", True, Head(200, "", ()))
+        elif self.kind == "garbled":
+            yield Part(key, 0, b"SSH-2.0", True, Head(502, "", (), ""))
         else:
             yield Part(key, 0, b"", True, None, Failure(self.kind, ""))
 
@@ -152,16 +154,17 @@ class Dropping(Provider):
     "expected",
     [
         "disconnected",
+        502,
         pytest.param("parked", marks=pytest.mark.xfail(reason="a broken connection says nothing of load")),
     ],
 )
 def test_a_side_effect_loses_its_connection_beside_guesses(expected):
     async def scenario(fleet):
-        (run := Run(fleet, "run")).guess(run.keys(1 if expected == "disconnected" else 10))
+        (run := Run(fleet, "run")).guess(run.keys(10 if expected == "parked" else 1))
         await asyncio.sleep(1)
         return await outcome(run, "order")
 
-    assert play(scenario, Dropping(kind="disconnected")) == expected
+    assert play(scenario, Dropping(kind="garbled" if expected == 502 else "disconnected")) == expected
 
 
 def test_a_read_that_times_out_long_after_another_gateways_guesses_goes_only_once_more():

@@ -98,7 +98,7 @@ class Retries:
             return self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
         was_test = self._resends >= _TRIES_AFTER_503
-        gates = {flight.gate} if flight.error == "disconnected" else _gates_at(flight)
+        gates = {flight.gate} if flight.is_broken else _gates_at(flight)
         is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in gates)
         tries = _TRIES_AFTER_503 if flight.status == 503 else 1
         may_pass = self._resends < tries or is_strained or (flight.status == 503 and flight.blame.is_haunted())
