@@ -3,6 +3,6 @@
 - **Found by:** A model that tested the connectors
 - **How it showed:** After a resume, a SQLite cursor's `lastrowid` turns to 0 at its next UPDATE or SELECT, so rows are committed under id 0 with no park. The script inserts a row and commits, is killed in a model call, and then uses `cursor.lastrowid` in two statements. Python documents that only an INSERT or REPLACE changes it.
 - **Cause:** script/files/databases/cursors.py, `Cursor.lastrowid` gives the real cursor's value after a live statement, and sqlite3 reads that from the connection, which has inserted nothing. statements.py, `_restore_last_row` puts the connection's value back only if the statement's own text has `last_insert_rowid`.
-- **Fix:** None yet. There was no time for an attempt.
-- **Test:** `tests/reproductions/clients/sqlite_lastrowid_is_0_after_resume.py`, expected to fail.
-- **Cost:** None measured.
+- **Fix:** The last row id is restored whenever a connection goes live, whatever its next statement says. It comes from the cursors' `lastrowid`, so it still misses a last insert by `executemany` or `executescript`.
+- **Test:** `tests/reproductions/clients/sqlite_lastrowid_is_0_after_resume.py`.
+- **Cost:** A few statements for each resumed connection.

@@ -1,4 +1,4 @@
-"""Each script in the folders here shows an open bug on the real programs.
+"""Each script in the folders here shows a bug on the real programs, which is open unless it is listed as fixed.
 
 It exits with 1 while the bug is there, 0 once it is gone, and 2 if this machine cannot run it. With `--control` it
 leaves the trigger out. The causes in their docstrings come from reading, and the fixes there are untried.
@@ -12,8 +12,21 @@ from pathlib import Path
 import pytest
 
 BY_CHANCE = {"busy_thread_outlasts_tracer", "stall_locks_shared_sqlite_database", "cut_off_script_keeps_using_database"}
+FIXED = {
+    "c_link_delivers_again",
+    "redone_transaction_has_another_now",
+    "sqlite_autocommit_loses_write",
+    "sqlite_lastrowid_is_0_after_resume",
+    "sqlite_upsert_in_open_transaction_parks",
+}
 SCRIPTS = [
-    pytest.param(path, id=path.stem, marks=pytest.mark.xfail(strict=path.stem not in BY_CHANCE, raises=AssertionError))
+    pytest.param(
+        path,
+        id=path.stem,
+        marks=pytest.mark.xfail(
+            path.stem not in FIXED, reason="it is open", strict=path.stem not in BY_CHANCE, raises=AssertionError
+        ),
+    )
     for path in sorted(Path(__file__).parent.glob("*/*.py"))
     if "\nTrigger:" in path.read_text()
 ]

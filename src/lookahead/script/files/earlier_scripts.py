@@ -14,7 +14,6 @@ from lookahead.script.files.recorder import machine
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-
     from lookahead.script.files.earlier import Earlier
 
 _DYING_SECONDS = 10.0  # A script that outlasts its killing by this much is stuck in the kernel, perhaps in a write.

@@ -36,6 +36,12 @@ QUERIES = {
         from pg_catalog.pg_trigger join pg_catalog.pg_class c on c.oid = tgrelid
             join pg_catalog.pg_proc p on p.oid = tgfoid
         where not tgisinternal
+        union all select relname::text, 'written', 'now'  -- A default that uses it, or calls a function that may.
+        from pg_catalog.pg_attrdef d join pg_catalog.pg_class c on c.oid = adrelid
+        where adbin::text ~ 'SQLVALUEFUNCTION' or exists (
+            select from pg_catalog.regexp_matches(adbin::text, ':funcid ([0-9]+)', 'g') as called (id)
+                join pg_catalog.pg_proc p on p.oid = id[1]::oid
+            where proname in ('now', 'transaction_timestamp') or prosrc !~ '^[a-z0-9_]+$')
         union all select relname::text, 'table', '' from pg_catalog.pg_class where relkind in ('r', 'p', 'f')
         """
     ],

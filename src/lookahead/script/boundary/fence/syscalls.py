@@ -52,6 +52,10 @@ _NUMBERS = {  # For each of `MACHINES`.
     "mkdirat": (258, 34),
     "unlink": (87, None),
     "unlinkat": (263, 35),
+    "link": (86, None),
+    "linkat": (265, 37),
+    "symlink": (88, None),
+    "symlinkat": (266, 36),
     "rename": (82, None),
     "renameat": (264, 38),
     "renameat2": (316, 276),
@@ -116,6 +120,9 @@ class Process:
             if name in ("unlink", "unlinkat"):
                 folder, pointer = args[:2] if name == "unlinkat" else (_WORKING_FOLDER, args[0])
                 return self._open(thread, folder, pointer, os.O_TRUNC)
+            if name in ("link", "linkat", "symlink", "symlinkat"):
+                folder, pointer = {"linkat": args[2:4], "symlinkat": args[1:3]}.get(name, (_WORKING_FOLDER, args[1]))
+                return self._open(thread, folder, pointer, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
             if name.startswith("rename"):
                 at = (_WORKING_FOLDER, args[0], _WORKING_FOLDER, args[1]) if name == "rename" else args
                 return self._open(thread, at[2], at[3], os.O_TRUNC, self._path(at[0], at[1]))
