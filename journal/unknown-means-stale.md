@@ -14,3 +14,4 @@
 - To compare the bytes waiting on each descriptor would see C code's reads too. It would also count an event loop's wake-up socket at nearly every call.
 - `pragma data_version` needs an earlier reading on the same connection, which a script that connects for each poll lacks.
 - `poll` is not among the names of waits in extensions. jiter, pydantic-core, rpds, tiktoken and uuid-utils all import it, and only compute.
+- A read of a regular file is no wait, so one of under 50 ms on a network file system is still missed. Nothing was tried for that.
