@@ -103,3 +103,14 @@ CASES = {  # What the script does before its move, and after.
 def test_a_script_in_which(scripts, cluster, tmp_path, case):
     source = PRELUDE + "\nstep(1)\n".join(CASES[case])
     assert_same_when_moved(scripts, cluster, tmp_path / "marks", source, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wait for output saves nothing once looks are costly")
+def test_c_code_reads_what_a_running_command_has_announced_after_many_costly_looks(scripts, cluster, tmp_path):
+    spent = """
+if os.environ.get("MARKS"):
+    from lookahead.core import marks
+    marks.runtime.files.operations.checkpoints._cheap_from = float("inf")
+"""
+    source = PRELUDE + spent + "\nstep(1)\n".join(CASES["C code reads what a running command has announced"])
+    assert_same_when_moved(scripts, cluster, tmp_path / "marks", source, 1)

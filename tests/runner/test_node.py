@@ -264,14 +264,17 @@ async def test_a_draining_runner_finishes_its_scripts_and_takes_no_more(gateway,
     assert await gateway.runner.wait() == 0
 
 
-async def test_a_run_has_the_same_path_on_another_runner_unless_that_could_be_written_to(gateway, tmp_path):
-    source = "import os, time; print(__file__, os.listdir()); open('mess', 'w').close(); time.sleep(600)"
+async def test_a_run_has_the_same_path_on_another_runner_which_first_ends_its_paused_script(gateway, tmp_path):
+    source = f"import os, pathlib, time; pathlib.Path('{tmp_path}/pid').write_text(str(os.getpid()))\n"
+    source += "print(__file__, os.listdir()); open('mess', 'w').close(); time.sleep(600)"
     run = uuid.uuid4().hex  # Another suite on this machine would take the folder of a fixed id.
     first = await gateway.start(source, run=run).line()
     async with StandInGateway(tmp_path, "runner2") as other:
         os.killpg(gateway.runner.pid, signal.SIGSTOP)
-        assert await other.start(source, run=run, epoch=2).line() != first
         processes = psutil.Process(gateway.runner.pid).children(recursive=True)
+        script = psutil.Process(int((tmp_path / "pid").read_text()))
+        assert await other.start(source, run=run, epoch=2).line() == first
+        assert not script.is_running() or script.status() == psutil.STATUS_ZOMBIE
         os.killpg(gateway.runner.pid, signal.SIGKILL)
         await all_gone(processes)
         assert await other.start(source, run=run, epoch=3).line() == first

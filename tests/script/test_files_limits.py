@@ -78,7 +78,6 @@ EDITS = {
 }
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing tells the command's change from the thread's")
 @pytest.mark.parametrize("name", EDITS)
 def test_a_commands_edit_to_what_a_thread_wrote_meanwhile_is_not_lost(scripts, cluster, tmp_path, name):
     opens, writes, edit, reads = EDITS[name]

@@ -1362,12 +1362,12 @@ journal.save = save
 
 APPLIED_EARLY = """
 from lookahead.core import marks
-snapshots, is_resumed = marks.runtime.files.operations.snapshots, posix.access(AWAY + "/../crashed", 0)
+checkpoints, is_resumed = marks.runtime.files.operations.checkpoints, posix.access(AWAY + "/../crashed", 0)
 
 def job():
     os.mkdir("work"), add("work/kept", 1), add("work/junk", 2)
     with marks.runtime.steps.quiet:
-        is_resumed and snapshots.apply(snapshots.count)  # As another thread does that replays sooner.
+        is_resumed and checkpoints.apply_all()  # As another thread does that replays sooner.
     os.rename("work", "done"), time.sleep(0.1), os.system("rm done/junk")
 
 elsewhere(job), call(2), print(subprocess.getoutput("find work done -type f 2>/dev/null"))

@@ -156,9 +156,14 @@ file.write(key.encode() if "b" in file.mode else key), file.flush(), call(0), ca
 
 
 @pytest.mark.parametrize(
-    ("command", "code"), [("echo command >> results", 75), ("sed -i s/script/edited/ res*", 75), ("test -s results", 0)]
+    ("command", "text"),
+    [
+        ("echo command >> results", "script\ncommand"),
+        ("sed -i s/script/edited/ res*", "edited"),
+        ("test -s results", "script"),
+    ],
 )
-def test_a_commands_change_to_a_file_that_a_thread_has_open_is_not_lost(scripts, cluster, tmp_path, command, code):
+def test_a_commands_change_to_a_file_that_a_thread_has_open_is_not_lost(scripts, cluster, tmp_path, command, text):
     source = f"""
 import ctypes, os, posix, threading
 from lookahead import tool
@@ -174,8 +179,7 @@ if not posix.access("{tmp_path}/crashed", 0):
 os.system("true"), print(open("results").read())
 """
     outcome = scripts.submit(cluster, scripts.write(source))
-    assert outcome.code == code, outcome.stderr
-    assert "what a command did to results" in outcome.stderr if code else outcome.stdout == "script\n\n"
+    assert outcome[:2] == (0, text + "\n\n"), outcome.stderr
 
 
 C_CODE = """

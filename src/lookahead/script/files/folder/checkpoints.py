@@ -94,6 +94,8 @@ class Checkpoints:
         strand = self._recorder.key()[notes.STRAND]
         look = (ALWAYS if acts else IF_CHEAP) * leaves if begins else self._in_step.pop(strand, NEVER)
         if not look:
+            if self._commands:  # A resume has to know whether they had changed anything by this step.
+                self.take((), ALWAYS)
             return
         if begins:
             self._in_step[strand] = look
