@@ -89,8 +89,8 @@ def test_its_forks_and_programs_get_slots(client, scripts):
     assert client.run(scripts.write(source)).stdout == b"[0, 1, 2]\n[7, 7, 7]\n"
 
 
-@pytest.mark.parametrize(("place", "ending"), [("made", (0, b"own command\n")), ("/tmp/made", (75, b""))])
-def test_it_resumes_unless_a_command_had_left_a_file_outside_its_folder(cluster, held, place, ending):
+@pytest.mark.parametrize("place", ["made", "/tmp/made"])
+def test_it_resumes_with_the_files_that_a_command_had_left(cluster, held, place):
     source = f"""
         import os, pathlib
         from agent_tools import ask
@@ -101,7 +101,7 @@ def test_it_resumes_unless_a_command_had_left_a_file_outside_its_folder(cluster,
         print(open("/tmp/note").read(), open("{place}").read())
     """
     result = held(source, 1, lambda: replace_runner(cluster))
-    assert (result.code, result.stdout) == ending, result.stderr
+    assert (result.code, result.stdout) == (0, b"own command\n"), result.stderr
 
 
 def test_it_resumes_with_a_shared_file_open_if_its_last_runner_is_known_to_be_dead(cluster, held, shared):

@@ -2,6 +2,8 @@
 
 import os
 import sys
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from programs.moved_programs import PRELUDE, generate
@@ -103,6 +105,27 @@ CASES = {  # What the script does before its move, and after.
 def test_a_script_in_which(scripts, cluster, tmp_path, case):
     source = PRELUDE + "\nstep(1)\n".join(CASES[case])
     assert_same_when_moved(scripts, cluster, tmp_path / "marks", source, 1)
+
+
+class Sandbox(BaseHTTPRequestHandler):
+    def do_POST(self):
+        with open(self.rfile.read(int(self.headers["Content-Length"])), "a") as file:
+            file.write("server\n")
+        self.send_response(204), self.end_headers()
+
+
+def test_what_a_server_did_to_the_folder_on_request_is_kept(scripts, cluster, tmp_path):
+    with HTTPServer(("127.0.0.1", 0), Sandbox) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        source = f"""
+import urllib.request
+add("a", 1), urllib.request.urlopen("http://127.0.0.1:{server.server_port}", os.getcwdb() + b"/a").read()
+step(1), sh("cat a")
+"""
+        try:
+            assert_same_when_moved(scripts, cluster, tmp_path / "marks", PRELUDE + source, 1)
+        finally:
+            server.shutdown()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wait for output saves nothing once looks are costly")

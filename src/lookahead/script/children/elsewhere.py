@@ -1,6 +1,6 @@
 """Notes what a cluster run's commands change outside its folder, so that a resume on another machine parks.
 
-No snapshot has those files. The keeper learns of them from the kernel: see `runner/changes.py`.
+No checkpoint has those files. The keeper learns of them from the kernel: see `runner/changes.py`.
 """
 
 from __future__ import annotations

@@ -11,7 +11,7 @@ Three things need more than a note.
 * A file that was open at the crash. Replay writes to a scratch file in its place, and `handles` puts the real file
   behind the descriptor once replay has caught up, with whatever it lacks.
 * A place that does not have the earlier changes, such as a cluster run's fresh folder. `zones` tells those apart.
-  There the script's changes are made again, and `snapshots` restores those of its commands.
+  There the script's changes are made again, and `folder` restores all others.
 
 Nothing is undone or overwritten without proof that it is the run's own, and untouched since. Otherwise the run parks.
 
