@@ -15,6 +15,7 @@ BY_CHANCE = {"busy_thread_outlasts_tracer", "stall_locks_shared_sqlite_database"
 FIXED = {
     "c_link_delivers_again",
     "redone_transaction_has_another_now",
+    "resume_repeats_insert_through_database_in_tmp",
     "sqlite_autocommit_loses_write",
     "sqlite_lastrowid_is_0_after_resume",
     "sqlite_upsert_in_open_transaction_parks",
