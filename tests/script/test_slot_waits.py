@@ -129,7 +129,7 @@ for timed in (
     try:
         timed()
     except TimeoutError:
-        print("late")
+        print("held" if queued.done() else "late")
 never.set(), post("release/a"), post("set")
 """
 HEARTBEAT = """
@@ -137,7 +137,7 @@ from concurrent.futures import wait
 jobs, beats = [pool.submit(post, "quick/a")], []
 while wait(jobs, 1).not_done:
     beats.append(post("release/a" if len(beats) == 2 else "set"))
-print(jobs[0].result())
+print(len(beats) > 2 and jobs[0].result())
 """
 SAMPLES = """
 from lookahead import tool

@@ -176,6 +176,17 @@ def test_a_read_that_times_out_long_after_another_gateways_guesses_goes_only_onc
     assert (play(scenario, provider, 2, Limit(16)), provider.log.count("needed")) == ("read_timeout", 2)
 
 
+def test_old_guesses_under_another_quota_earn_each_read_that_is_cut_only_one_more_try():
+    async def scenario(fleet):
+        fleet.hubs[1].declare({"model": Limit(16), "single": Limit(1)})
+        await guess_wrongly(fleet, 3, 20)
+        run = Run(fleet, "other")
+        return {await outcome(run, key, run.script._request(key), False, "single") for key in "abc"}
+
+    provider = Dropping(kind="disconnected")
+    assert (play(scenario, provider, 2, Limit(16)), provider.log[3:]) == ({"disconnected"}, list("aabbcc"))
+
+
 class Cutting(Provider):
     async def send(self, key, request, *_, **__):
         yield Part(key, 0, b'data: {"choices": [{"finish_reason": null}]}\n\n', False, Head(200, "", STREAM))

@@ -70,9 +70,9 @@ class Blame:
         now = self._now()
         return any(account.has_guessed(now, now - self._sent_at + before, is_fresh, call) for account in self._accounts)
 
-    def had_company_under_quota(self, call: Hashable) -> bool:
-        """Tell whether its own gate is known to have had another guess since it was sent."""
-        return self._accounts[0].has_guessed(self._now(), self._now() - self._sent_at, True, call)
+    def had_company_under_quota(self, call: Hashable, before: float = 0.0) -> bool:
+        """Tell whether its own gate is known to have had another guess since so long `before` it was sent."""
+        return self._accounts[0].has_guessed(self._now(), self._now() - self._sent_at + before, True, call)
 
     def guesses_in_flight(self) -> int:
         return max(account.early for account in self._accounts)

@@ -102,6 +102,8 @@ class Retries:
         is_strained = any(gate.quota.congestion.phase is not Phase.CALM for gate in gates)
         tries = _TRIES_AFTER_503 if flight.status == 503 else 1
         may_pass = self._resends < tries or is_strained or (flight.status == 503 and flight.blame.is_haunted())
+        if flight.is_broken and self._resends and not flight.host:
+            return may_pass and flight.blame.had_company_under_quota(flight, _LATELY)
         return may_pass and flight.blame.had_company(flight, _LATELY, is_fresh=was_test)
 
     def _blames_guesses_for_timeout(self, flight: Flight) -> bool:
