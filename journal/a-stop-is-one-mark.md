@@ -11,4 +11,6 @@ The guess from a script's source that a marker file leads to its death skipped r
 
 Judging each step by its exit code or its signal was the earlier design. It missed a command that exits with 0, a hang-up, and a tool that returns early.
 
-Before the rule, the 200 scripts of `benchmarks/resume` gave 153 right, 39 parked, 8 bad tests and none wrong, locally.
+Before the rule, the 200 scripts of `benchmarks/resume` gave 153 right, 39 parked, 8 bad tests and none wrong, locally. With it, the same 39 park, and none is wrong.
+
+From reading, it does not judge HTTP requests, and records of 86da5a3f have no such marks, so they resume as before.

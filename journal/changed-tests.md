@@ -238,3 +238,36 @@ A model that wrote neither change read these against their earlier forms.
 | `faults/test_sent_by_runners.py`, `protocol/test_handover_schedules.py`, `runner/test_sender.py` | Their requests changed so that a runner still sends them. The assertions are the same. |
 | Three tests that wait for a worker's offer | They hold their first answer until the script has been forked. On a busy core an instant answer was read before any fork, and they hung. |
 | `agent/test_sweeps.py`, answers that cannot be altered | The leader now gets a made-up label. The test asserts that the two forks still differ, and that the sweep stays narrow. The checker found it as strict. |
+
+## After 86da5a3f
+
+A model that wrote none of these changes read them.
+
+Changed tests, from 86da5a3f to b1e4b908, judged by reading. No fault test's limits, timing or seed were eased. Four had their workload, fault or expectation changed: the first four rows.
+
+| Test | Change | Verdict |
+|---|---|---|
+| faults/test_cut_short | A read stream now outlives its runner, but the test of its gateway's death passed and is now xfail | **Weaker.** One park is traded for another. The README says so |
+| faults/test_sent_by_runners | The `stream` field is spelt with an escape, so that the runner still sends | **Workload eased.** Same checks, but a plain first stream is no longer covered. Same trade |
+| faults/test_refused | The script's own loop is replaced by SDK retries | **Narrower.** The old test was wrong, but a true retry loop now parks, and is xfail |
+| faults/test_late_nodes | Kills the gateways in place of the runner | As strict: that is now what cuts the stream. The runner's death has its own test |
+| script/test_files, marker | A death during a sleep is replaced by a self-kill | **Narrower**, rightly: that guess skipped work. test_stops demands the opposite |
+| session/test_schedules | A side effect's 503, timeout or drop may park | **Looser**, as the fix needs. It does not check that a guess was in flight. Same seeds |
+| chaos/faults | Wildcards no longer draw `usurp` | One fault fewer by default, for the shipped, shorter lease. CI names its faults, so is unchanged |
+| chaos/check, load, record; faults/test_checker | Lost runs are noticed, and fewer parks excused | Stricter |
+| client/test_retry | An unmarked request is always a side effect | Stricter |
+| client/test_projects | A case that demanded the bug is moved | As strict |
+| cluster/test_backup, test_released_backups | Cancelled runs keep their state, and park on a resume | Stricter |
+| cluster/test_archive, test_damage, test_restore_mistakes; web/test_http_api | More damage and checks; a foreign folder must stay | Stricter |
+| transport/test_giving_up; faults/test_stalled; script/test_slots; early/test_native_code | xfail removed | Stricter |
+| script/test_adoption | Sealed worker; two refusals have a vaguer reason | As strict, with more cases |
+| dialects/test_dialects | Counts are where a server puts them | As strict |
+| protocol/test_handover_schedules, test_store_limits; runner/test_sender | Set-up changed to reach the same path | As strict |
+| core/test_layers | One more import allowed, with no I/O | Same rule |
+| test_bucket_restores, test_warm, test_congestion, test_stalls, test_unmarked_work, test_fork, test_listing, test_handed_on, early/conftest | Names, mocks and helpers | As strict |
+
+`test_an_early_lookup_is_taken_only_once_its_step_is_saved` failed in 19 of 60 tries on crowded cores. Its stand-in could confirm the step before the script came to wait for that,
+so no wait was seen. It now confirms nothing for a while, and sees that the script does not go on.
+
+`test_rows_that_a_clean_up_has_committed_are_not_written_again` once found no rows. By psycopg's source, it cancels a query at Ctrl-C, which rolls back an insert that a slow server is still running.
+That was not reproduced. The test now compares the rows after the resume with those before it.

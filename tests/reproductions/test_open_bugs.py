@@ -11,7 +11,13 @@ from pathlib import Path
 
 import pytest
 
-BY_CHANCE = {"busy_thread_outlasts_tracer", "stall_locks_shared_sqlite_database", "cut_off_script_keeps_using_database"}
+BY_CHANCE = {
+    "busy_thread_outlasts_tracer",
+    "closed_connections_old_session_keeps_its_lock",
+    "cut_off_script_keeps_using_database",
+    "handled_signal_voids_finished_commands",
+    "stall_locks_shared_sqlite_database",
+}
 FIXED = {
     "c_link_delivers_again",
     "redone_transaction_has_another_now",

@@ -1,5 +1,6 @@
 """What a runner can tell of a side effect whose gateway is lost."""
 
+import asyncio
 import os
 import signal
 
@@ -83,9 +84,15 @@ async def test_an_early_lookup_is_taken_only_once_its_step_is_saved(gateway, sim
     attempt.send(GoAhead("echoed once those have come"))
     await attempt.first(GoAhead)
     attempt.messages.clear()
+    send, attempt.send = attempt.send, (withheld := []).append
     os.kill(script, signal.SIGUSR1)
+    await attempt.first(Need)
+    await asyncio.sleep(1)
+    assert not attempt.of(Exit), "it went on though no save was confirmed"
+    attempt.send = send
+    for message in withheld:
+        send(message)
     await attempt.output()
-    assert any(trail.awaited for trail in attempt.of(Trail))
 
 
 AT_EXIT = """

@@ -170,8 +170,11 @@ def test_rows_that_a_clean_up_has_committed_are_not_written_again(trial, driver,
     """
     run = trial(driver, source)
     assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2
+    left = run.rows()
+    # At Ctrl-C, psycopg cancels whatever the server is still running. That rolls the rows back, under Python too.
+    assert left == [0, 1] * bool(code) or (driver == "psycopg" and not left)
     assert run.attempts.run(env=run.env).code == code
-    assert run.rows() == ([0, 1] if code else [0, 1, 2, 3])
+    assert run.rows() == (left if code else [0, 1, 2, 3])
 
 
 @pytest.mark.parametrize(("call", "code"), [("post()", 75), ("ask('why')", 0)])

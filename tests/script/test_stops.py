@@ -187,3 +187,12 @@ def test_a_commit_that_followed_the_clean_ups_rollback_parks_the_resume(trial):
     run = trial("psycopg2", PRELUDE + IS_FIRST + SHARES.format(autocommit=False))
     assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2
     assert "[call-at-stop]" in run.parks() and run.rows() == [2]
+
+
+def test_a_command_stands_if_the_script_handles_a_signal_and_succeeds(attempts):
+    source = """
+signal.signal(signal.SIGHUP, lambda *_: None)
+print(subprocess.check_output(["sh", "-c", "kill -HUP $PPID; echo result"], text=True), end="")
+"""
+    attempts.write(PRELUDE + source)
+    assert [attempts.finish() for _ in range(2)] == ["result\n"] * 2

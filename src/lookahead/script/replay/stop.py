@@ -34,6 +34,7 @@ class Stop:
         self._is_unwinding = False  # That signal has become an exception.
         self._last_step = 0  # The latest that had begun when a signal came.
         self._cut: list[int] = []  # The steps whose outcomes stand after all if the script goes on.
+        self._ever_cut: list[int] = []
         self._doubt = 0
         # What to do if the exception that the main thread was handling turns out to be fatal.
         self._cut_if_fatal: dict[Error, list[int]] = {}
@@ -92,8 +93,10 @@ class Stop:
         """This exception has left the script. Its other threads may still be at work."""
         self._fatal = list(chain(error))
 
-    def finish(self) -> None:
-        """The script and its threads have ended."""
+    def finish(self, code: int) -> None:
+        """The script and its threads have ended. One that has succeeded has no resume, so all its outcomes stand."""
+        for number in () if code else self._ever_cut:
+            self._journal.add(facts.CUT_SHORT.entry((number, False)))
         for error in self._fatal:
             for number in self._cut_if_fatal.get(error, ()):
                 self._journal.add(facts.CUT_SHORT.entry((number, True)))
@@ -109,6 +112,7 @@ class Stop:
         """After a handler that has returned, a script may go on a little and stop without what its threads have got."""
         with self._journal.lock:
             self._journal.add(facts.CUT_SHORT.entry((number, True)))
+            self._ever_cut.append(number)
             if is_mains or self._is_unwinding:
                 self._cut.append(number)
 
