@@ -104,6 +104,20 @@ def test_it_resumes_with_the_files_that_a_command_had_left(cluster, held, place)
     assert (result.code, result.stdout) == (0, b"own command\n"), result.stderr
 
 
+def test_it_resumes_with_a_database_in_tmp(cluster, held):
+    source = """
+        import os, sqlite3
+        from agent_tools import ask
+        sqlite3.connect("/tmp/first").executescript("create table t as select 1 as n").connection.close()
+        os.system("cp /tmp/first /tmp/rows")
+        (db := sqlite3.connect("/tmp/rows")).executescript("insert into t values (2)")
+        ask("wait")
+        print(*db.execute("select n from t"))
+    """
+    result = held(source, 1, lambda: replace_runner(cluster))
+    assert (result.code, result.stdout) == (0, b"(1,) (2,)\n"), result.stderr
+
+
 def test_it_resumes_with_a_shared_file_open_if_its_last_runner_is_known_to_be_dead(cluster, held, shared):
     source = f"""
         from agent_tools import ask

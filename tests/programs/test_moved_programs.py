@@ -45,6 +45,12 @@ CASES = {  # What the script does before its move, and after.
         'p = job(sql("insert into t values (3)"))\ndb.execute("insert into t values (2)"), db.commit(), finish(p)',
         "print(rows())",
     ),
+    "a command ends within a database's first statement": (
+        'p, db = job(), sqlite3.connect("rows.db")\n'
+        'db.create_function("f", 0, lambda: finish(p), deterministic=True)\n'
+        'db.execute("create table t as select f() as n"), db.execute("insert into t values (1)"), db.commit()',
+        "print(rows())",
+    ),
     "C code extends a file beside a command": (
         'p = subprocess.Popen("until test -e done; do sleep 0.01; done", shell=True)\n'
         'sizes = [c_add("a", ask(word)) for word in "abcd"]\nadd("done", 1), p.wait()',
