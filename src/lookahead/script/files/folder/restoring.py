@@ -80,6 +80,9 @@ class Restorer:
         extra = [] if had_commands or not changes else self._closed_extra()
         for change in [change for change in changes if change.how != LEFT]:
             path, may_replace = change.path, had_commands and is_exact and _inode(change.path) not in self._held
+            for ending in COMPANIONS if change.how == DATABASE else ():  # Its image has all that they held.
+                self._doubts.pop(path + ending, None)
+                self.waiting.pop(path + ending, None)
             if self._absent.get(path) == _RENAMED:
                 self._doubts |= {path: _RENAMED} if had_commands else {}
             elif extra and change.how != GONE and not raw.status(path, follow=False):
