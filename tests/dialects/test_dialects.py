@@ -263,3 +263,9 @@ def test_a_model_call_looks_up_the_files_that_its_provider_would_fetch(block, is
 )
 def test_only_a_request_that_surely_asks_a_model_is_no_lookup(path, fields, is_lookup):
     assert bool(looked_up(post(path, fields), None)) == is_lookup
+
+
+def test_usage_is_read_inside_a_proxys_wrapper():
+    reader, head = Reader(True), Head(200, "OK", (("Content-Type", "application/json"),))
+    reader.read(Part("key", 0, b'{"data": {"usage": {"prompt_tokens": 700, "completion_tokens": 200}}}', True, head))
+    assert reader.tokens == 900

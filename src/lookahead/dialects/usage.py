@@ -13,7 +13,8 @@ from lookahead.dialects import known, ollama
 from lookahead.dialects.dialect import listed, objects
 
 _HOLDERS = "usage", "usageMetadata", "usage_metadata", "amazon-bedrock-invocationMetrics", "meta_info"
-_ENVELOPES = "message", "response", "interaction", "delta", "choices", "result", "x_groq"  # Each may have a holder.
+_ENVELOPES = "message", "response", "interaction", "delta", "choices", "result", "data", "x_groq"
+"""Each may have a holder."""
 _PART_OF_INPUT = {"cached_tokens": "read", "cachedContentTokenCount": "read", "cache_write_tokens": "cached"}
 _KINDS = {name: kind for each in known() for name, kind in each.usage.items()} | _PART_OF_INPUT
 _KINDS |= {"cache_read_input_tokens": "read", "cacheReadInputTokens": "read"}

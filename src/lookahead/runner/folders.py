@@ -35,7 +35,7 @@ CHOICE = "LOOKAHEAD_RUN_FOLDERS"
 _PLACES = ("/var/tmp", "/tmp", "/dev/shm")  # The first is on a disk, where the others may be in memory.
 _PREFIX = "lookahead-run-"
 _PAUSES = 0.05, 0.1, 0.2, 0.4, 0.5, 0.0  # Seconds for an attempt that has just been cut off to let go.
-_LABEL = "user.lookahead"  # A folder's attribute: its attempt's epoch, and the id and birth of the script's keeper.
+_LABEL = "user.lookahead"  # A folder's attribute: its attempt's epoch, and its keeper's id, birth and host.
 _DYING_SECONDS = 10.0
 _PROJECT_MARKS = (
     *(".git", ".hg", ".svn", ".jj", ".bzr", ".dvc", ".env", ".envrc", ".editorconfig", ".python-version", ".venv"),
@@ -56,7 +56,7 @@ class Folder:
     def label(self, epoch: int, keeper: tuple[int, ...]) -> None:
         """Let a later attempt end this keeper's processes and take the path. With no identity, forbid that."""
         with suppress(OSError):  # On a disk without attributes, the later attempt gets another path.
-            os.setxattr(self.lock, _LABEL, b"%d %d %d" % (epoch, *keeper) if keeper else b"")
+            os.setxattr(self.lock, _LABEL, b"%d %d %d %s" % (epoch, *keeper, _host()) if keeper else b"")
 
     @property
     def path(self) -> Path:
@@ -144,8 +144,9 @@ def _evict(path: Path, epoch: int) -> None:
     """End the processes of an attempt before this `epoch` that has the folder, and move that away."""
     with suppress(OSError, ValueError):
         label = os.getxattr(path, _LABEL, follow_symlinks=False)
-        its_epoch, keeper, born = map(int, label.split())
-        if its_epoch >= epoch or path.lstat().st_uid != os.getuid():
+        *numbers, host = label.split(b" ", 3)
+        its_epoch, keeper, born = map(int, numbers)
+        if its_epoch >= epoch or host != _host() or path.lstat().st_uid != os.getuid():
             return
         deadline = time.monotonic() + _DYING_SECONDS
         while proc.identity(keeper) == (keeper, born) and (alive := list(filter(_lives, family.descendants(keeper)))):
@@ -157,6 +158,11 @@ def _evict(path: Path, epoch: int) -> None:
             time.sleep(0.005)
         if os.getxattr(path, _LABEL, follow_symlinks=False) == label:
             path.rename(_unused_beside(path))
+
+
+def _host() -> bytes:
+    """On a disk that hosts share, another's process id means nothing here, and its script would live on."""
+    return os.fsencode(os.uname().nodename)
 
 
 def _lives(pid: int) -> bool:
