@@ -25,6 +25,12 @@ FIXED = {
     "sqlite_autocommit_loses_write",
     "sqlite_lastrowid_is_0_after_resume",
     "sqlite_upsert_in_open_transaction_parks",
+    "listing_order_changes_on_other_disk",
+    "resume_empties_unlistable_folder",
+    "resume_fails_on_open_read_only_file",
+    "stderr_line_lost_at_sigterm",
+    "tryout_repeats_first_statement",
+    "tryout_reverts_live_temp_file",
 }
 SCRIPTS = [
     pytest.param(

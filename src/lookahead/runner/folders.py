@@ -56,7 +56,7 @@ class Folder:
     def label(self, epoch: int, keeper: tuple[int, ...]) -> None:
         """Let a later attempt end this keeper's processes and take the path. With no identity, forbid that."""
         with suppress(OSError):  # On a disk without attributes, the later attempt gets another path.
-            os.setxattr(self.lock, _LABEL, b"%d %d %d %s" % (epoch, *keeper, _host()) if keeper else b"")
+            os.setxattr(self.lock, _LABEL, b"%d %d %d " % (epoch, *keeper) + _host() if keeper else b"")
 
     @property
     def path(self) -> Path:
