@@ -12,7 +12,7 @@ from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.record import Place, place_row
 
 
-async def settle_as_the_script_ends(was_silent, stays_unheard=False):
+async def settle_as_the_script_ends(was_silent, stays_unheard=False, ending=None):
     """The runner reports its script's end just after the first look at the record. Returns the writes made."""
     runner = SimpleNamespace(name="runner1", boot="boot", silent=was_silent, entrust=lambda *_: None)
     rows, written = [place_row(1, Place("runner1", "boot", (), "", ()))], []
@@ -28,7 +28,7 @@ async def settle_as_the_script_ends(was_silent, stays_unheard=False):
 
     fleet = SimpleNamespace(runners=[runner], is_dead=lambda place: False, runner_at=lambda place: None)
     outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, bool)
-    await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=None, ended=None), force=False)
+    await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=ending, ended=None), force=False)
     return written
 
 
@@ -36,6 +36,16 @@ async def settle_as_the_script_ends(was_silent, stays_unheard=False):
 async def test_it_is_refused_if_a_silent_runner_comes_back_while_it_waits(tells_another_gateway):
     with pytest.raises(Conflict, match="runner1 has only just come back"):
         await settle_as_the_script_ends(was_silent=True, stays_unheard=tells_another_gateway)
+
+
+@pytest.mark.parametrize("tells_another_gateway", [False, True])
+async def test_only_a_call_that_can_have_an_effect_has_to_be_looked_at_again(tells_another_gateway):
+    def settle(key):
+        return settle_as_the_script_ends(True, tells_another_gateway, Ending(75, Park("cut off", "", key), {}))
+
+    assert await settle("a811df45.0l.0.0")
+    with pytest.raises(Conflict, match="runner1 has only just come back"):
+        await settle("effect.1.0")
 
 
 async def test_it_waits_for_a_runner_that_is_well():

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
+from lookahead.core.identity import may_be_early
 from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
 from lookahead.gateway.actors import Actors
 from lookahead.gateway.fleet import Fleet, Runner
@@ -118,7 +119,8 @@ class Outcomes:
                     f"{back.runner} has only just come back, and may have carried out that call since the run parked. "
                     "Find out again whether the call took effect, and settle then",
                 )
-            away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
+            if not (key and may_be_early(key)):  # A call that may start early has no effect to look for.
+                away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
             if key in record.intents:
                 alive += filter(None, [await self.actors.sender(run.id, record.intents[key])])
             if force or not alive:
