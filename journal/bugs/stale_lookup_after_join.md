@@ -1,12 +1,8 @@
-# A lookup after a join is answered from before it
+# A lookup after a join or a condition is answered from before it
 
-- **State:** open. It is a wrong answer, and shows by chance.
-- **Found by:** the test suite, in one of five whole runs on a busy machine.
-- **Test:** the case "a thread that has ended" in `tests/early/test_stale_lookups.py`, marked as expected to fail.
-
-The script starts a thread that ends at once, makes a model call, joins the thread and makes a lookup. The lookup got
-the answer of an early copy, which was sent before the model call had ended.
-
-The cause is not known, nor whether `86da5a3f` has the bug. One guess, not tried: the thread's end counts as a wait for
-the main thread, and may fall between the model call's key and the shadow's snapshot. The ledger is then paused already,
-so the join changes no key.
+- **Found by:** The test suite, in one of five whole runs on a busy machine
+- **How it showed:** A lookup that followed `Thread.join`, or a short `Condition.wait` or `wait_for`, got the answer of a copy that was sent before the wait.
+- **Cause:** A wait counted only if the frames between it and the script were from a list of the runtime's modules. Two modules that also wrap these methods were not on it, so the waits never counted. The test passed by luck, since the early copy mostly arrived just after the server's state had changed.
+- **Fix:** `patches.caller_of` finds the caller of a wrapped function through all of its wrappers, whatever module they are in. The tests' server now holds its change for a moment, so a stale copy shows.
+- **Test:** Five cases in `tests/early/test_stale_lookups.py`, which all fail without the fix.
+- **Cost:** A lookup after such a wait is sent again.

@@ -44,6 +44,7 @@ class Handler(BaseHTTPRequestHandler):
             world.is_through.set()
         if request.body == "first":
             world.was_held = world.is_through.wait(120)
+            time.sleep(0.1)  # What was sent beside the last call must not be right by coming late.
             world.state["first"] = "answered"
         if self.path == "/events":
             return self.stream(world)

@@ -26,6 +26,7 @@ done = threading.Event()
 done.set()
 os.mkdir("store")
 """
+ENDED = "(job := threading.Thread(target=int)).start(); job.join()"
 # Each has what comes before the first call, and what comes after it.
 CASES = {
     "an event with a timeout": ("", "done.wait(60); print(status())"),
@@ -183,7 +184,12 @@ async def rest():
 """,
         "print(asyncio.run(rest()))",
     ),
-    "a thread that has ended": ("(job := threading.Thread(target=int)).start()", "job.join(); print(status())"),
+    "a thread that has ended": (ENDED, "job.join(); print(status())"),
+    "a join with a timeout": (ENDED, "job.join(60); print(status())"),
+    "a condition that holds": ("", "with (met := threading.Condition()): met.wait_for(object)\nprint(status())"),
+    "a condition with a timeout": ("", "with (it := threading.Condition()): it.wait_for(object, 9)\nprint(status())"),
+    "a short wait for a condition": ("", "with (met := threading.Condition()): met.wait(0)\nprint(status())"),
+    "a barrier": ("", "threading.Barrier(1).wait(60); print(status())"),
     "a pool's job": ("", "wait([ThreadPoolExecutor().submit(int)]); print(status())"),
     "a wait before a pool's lookups": ("", "done.wait(); print(ThreadPoolExecutor().submit(status).result())"),
     "a wait in a tool that names its writes": (
@@ -226,10 +232,7 @@ def call(function):
 """
 
 
-BY_CHANCE = {"a thread that has ended": pytest.mark.xfail(reason="stale_lookup_after_join", strict=False)}
-
-
-@pytest.mark.parametrize("case", [pytest.param(case, marks=BY_CHANCE.get(case, ())) for case in CASES])
+@pytest.mark.parametrize("case", CASES)
 def test_a_lookup_is_not_answered_from_before(world, scripts, case):
     library = scripts.write(SAVE, "site-packages/c_writer.py").parent
     world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")

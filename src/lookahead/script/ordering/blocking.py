@@ -13,7 +13,7 @@ from lookahead.process.threads import get_ident
 from lookahead.script.boundary.strays import note_poll
 from lookahead.script.ordering import receiving
 from lookahead.script.ordering.native_clients import SENDING
-from lookahead.script.patches import replace, wrap
+from lookahead.script.patches import caller_of, replace, wrap
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -31,7 +31,9 @@ _STAND_INS = {"lookahead.core.locks"} | {
     for name in """inputs.readiness inputs.stdin ordering.blocking ordering.receiving patches replay.readings runtime
     children.lent_pipes threads.locks threads.races""".split()
 }
-"""The modules whose frames may lie between the script's call and the function that waits."""
+"""The modules whose frames may lie between the script's call and a built-in that waits."""
+_counted: set[str] = set()
+"""The methods that wait, by qualified name. Any of the runtime's frames may lie between one and its caller."""
 _WAIT_FOR_CALLS = frozenset(
     """aiohttp anthropic botocore httpcore httpcore2 httpx httpx2 langchain_core langgraph lookahead openai tqdm
     urllib3""".split()
@@ -56,7 +58,7 @@ def _is_scripts(may_be_task: bool = False, by_any_module: bool = False) -> bool:
 
     A standard module's call counts only with `by_any_module`.
     """
-    frame: FrameType | None = sys._getframe()
+    frame: FrameType | None = caller_of(_counted) or sys._getframe()
     while frame and frame.f_globals.get("__name__") in _STAND_INS:
         frame = frame.f_back
     if may_be_task and frame and frame.f_globals.get("__name__") == "asyncio.events":
@@ -74,6 +76,8 @@ def _is_scripts(may_be_task: bool = False, by_any_module: bool = False) -> bool:
 
 
 def _count(waits: Waits, owner: Any, name: str, is_wait: Callable[[Any], object] = lambda _: True) -> None:
+    _counted.add(getattr(owner, name).__qualname__)
+
     @wrap(owner, name)
     def _(method: Any, subject: Any, /, *args: Any, **kwargs: Any) -> Any:
         if _is_scripts() and is_wait(subject):

@@ -71,7 +71,7 @@ def install(steps: Steps, threading: Any) -> None:
         while not (result := predicate()):
             if not condition.wait(max(_SPENT, deadline - monotonic())):
                 return predicate()
-        return result
+        return wait_for(condition, lambda: result)  # It returns at once, and the wrappers below see the wait.
 
 
 def _timed(steps: Steps, condition: Any, wait: Callable[[float], Any], timeout: float) -> Any:
