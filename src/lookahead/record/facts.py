@@ -61,6 +61,8 @@ KEPT_CONNECTION = Fact("kept")  # The line at which a tool left a connection ope
 LOG_REQUEST = Fact("log request")  # The source and the moment of a log record that a handler has sent.
 DATABASE_BACKEND = Fact("database backend")  # A database session's id on its server, the client's port, and the time.
 SERVER_FILES = Family("files ")  # Of a step: a digest of the files that its statement names.
+ROW_VERSIONS = Family("row versions ")  # Of a step: the fields of a `row_versions.Mark`.
+METADATA = Family("metadata ")  # Of a step: a digest of what its call has in place of headers.
 REREAD = Family("reread ")  # Of a step: the outcomes of the queries that were made again before it.
 
 # Threads and tasks.
@@ -92,6 +94,8 @@ EXITED = Fact("exited")  # The exit code and the number of steps with which the 
 # SQLite.
 SQL_STATE = Family("sql state ")  # Of a database: the last query that others have overtaken, and its files' stamps.
 SQL_ROWS = Family("sql rows ")  # Of a database: a digest of its rows.
+# Of a database: its files' stamps at a read that was not saved, and any earlier stamps for which these now stand.
+SQL_UNSAVED = Family("sql unsaved ")
 PARTLY_COMMITTED = Family("partly committed ")  # Of a transaction: True, if a stop has committed its earlier changes.
 
 # Records of earlier releases.

@@ -147,6 +147,8 @@ class Executed(NamedTuple):
     span: tuple[int, ...] = ()  # Between which milliseconds it wrote.
     tally: Any = ()  # Of the values that have no checksum.
     more_changes: int = 0  # What it added to `total_changes` besides its `rowcount`.
+    connections_row: int | None = None  # The connection's last row id, after a write whose cursor does not show that.
+    private_rows: Any = b""  # A digest of the connection's temporary tables, if running it again would prove nothing.
 
 
 def executed(value: Sequence[Any]) -> Executed:

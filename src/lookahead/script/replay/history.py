@@ -28,6 +28,8 @@ class History:
         self.last_lookup = max(lookups, key=lambda step: step.number, default=None)
         self._last_numbers = {step.name: step.number for step in steps}
         self._last_reads = {step.name: step for step in steps if _may_be_read(step)}
+        effects = (earlier.step for earlier in recorded if _is_effect(earlier))
+        self._last_effects = {step.name: step.number for step in effects if not _is_model_call(step)}
         self._left_out = _left_out(past, steps)
 
     def left_out_after(self, name: str, number: int) -> int:
@@ -37,6 +39,10 @@ class History:
     def is_alone_since(self, name: str, number: int) -> bool:
         """Tell whether all the recorded steps after this number have this name."""
         return all(last < number or other == name for other, last in self._last_numbers.items())
+
+    def has_other_effect_after(self, name: str, number: int) -> bool:
+        """Tell whether a later side effect has another name, and is no call of a model."""
+        return any(last > number and other != name for other, last in self._last_effects.items())
 
     def other_read_after(self, name: str, number: int) -> Step | None:
         """Return the last step of another name that may have read from a server, if it came after this number."""
@@ -63,6 +69,10 @@ def _is_effect(earlier: Earlier) -> bool:
     return bool((step.write and step.kind != trail.TOOL) or step.kind == trail.OUTSIDE or earlier.strayed)
 
 
+def _is_model_call(step: Step) -> bool:
+    return step.kind == trail.HTTP and inheritance.is_model_call(step.shown)
+
+
 def _is_read(step: Step) -> bool:
     """Tell whether this is a kind of step whose result says how things stood on a server."""
     is_query = step.kind == trail.HTTP and step.name in ("GET", "HEAD")
@@ -72,5 +82,5 @@ def _is_read(step: Step) -> bool:
 def _may_be_read(step: Step) -> bool:
     """As `_is_read`, counting the steps that nothing marks as reads, such as a POST or a socket's use."""
     if step.kind == trail.HTTP and step.write and not _is_read(step):
-        return not inheritance.is_model_call(step.shown)
+        return not _is_model_call(step)
     return _is_read(step) or step.kind == trail.OUTSIDE
