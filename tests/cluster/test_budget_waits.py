@@ -123,20 +123,49 @@ def test_cached_input_counts_where_the_server_states_it_apart(cluster, script):
     assert counted(client, "tokens") == 4321
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a worker's requests pass no gateway")
-def test_the_calls_of_a_scripts_workers_count(cluster, script, sim):
-    text = """
-with multiprocessing.get_context("fork").Pool(1) as pool:
-    pool.apply(ask, ["in a worker"])
-ask("in the script")
+WORKERS = """
+import joblib
+
+marked = tool(quota="model")(lambda prompt: ask(prompt))
+
+def in_a_tool(prompt):
+    return marked(prompt)
+
+def in_workers(start, method="fork"):
+    with multiprocessing.get_context(method).Pool(1) as pool:
+        return pool.apply(ask, [f"{start} {method}"]) + pool.apply(in_a_tool, [f"{start} {method}, marked"])
+
+if __name__ == "__main__":
+    tokens = sum(in_workers("by", method) for method in ("fork", "spawn", "forkserver"))
+    tokens += tool(quota="model")(in_workers)("with a borrowed slot")
+    tokens += sum(joblib.Parallel(2)(joblib.delayed(ask)(prompt) for prompt in ("one job", "another")))
+    print(tokens + ask("in the script"))
 """
-    client = Team(cluster, "forking").client
-    client.run(script(text), env=sim.env("forking"))
-    wait_until(lambda: counted(client, "calls"), 60)
-    assert counted(client, "calls") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a team's script shares its runner's network")
+@pytest.mark.parametrize(("quota", "prefetch"), [(0, []), (4, []), (5, ["models"])])
+def test_each_call_of_a_scripts_workers_counts_once(cluster, script, sim, quota, prefetch):
+    cluster.command("quota", f"model={quota or 1}")
+    if not quota:
+        cluster.command("quota", "--remove", "model")
+    client = Team(cluster, team := f"forking-{quota}").client
+    tokens = int(client.run(script(WORKERS), env=sim.env(team), prefetch=prefetch, sequential=True).stdout)
+    wait_until(lambda: counted(client, "tokens") >= tokens, 30)
+    assert (counted(client, "calls"), counted(client, "tokens")) == (len(sim.log(team)), tokens)
+
+
+def test_a_workers_call_waits_for_the_budget(cluster, script, sim):
+    cluster.command("team", "set", "waiting", "--budget", "1 tokens/month")
+    client = Team(cluster, "waiting").client
+    text = "with multiprocessing.get_context('fork').Pool(1) as pool:\n    pool.map(ask, 'abc')"
+    run = client.submit(script(text), env=sim.env("waiting"))
+    wait_until(lambda: client.show(run).state == "finished" or client.show(run).waiting, 60)
+    assert len(sim.log("waiting")) == 1
+    cluster.command("team", "set", "waiting", "--budget", "none")
+    assert client.wait(run).code == 0 and len(sim.log("waiting")) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node sees into a command's connections")
 def test_a_teams_script_has_no_connection_that_no_node_sees(cluster, script, sim):
     text = """
 import subprocess, sys

@@ -225,12 +225,8 @@ def test_nor_can_a_script_or_its_packages_under_an_ordinary_user(scripts, tmp_pa
         assert "it has 0 bytes" in scripts.submit(cluster, script, env={"UV_NO_CACHE": "1"}).stderr
 
 
-IN_USE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that is replaced loses its cover")
-
-
-@pytest.mark.parametrize(
-    "is_shared", [pytest.param(False, marks=needs_namespaces), pytest.param(True, marks=IN_USE)], ids=["own", "shared"]
-)
+@needs_namespaces
+@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
 def test_the_secret_stays_hidden_when_its_file_is_replaced(scripts, tmp_path, is_shared):
     """The folder is shared if it was there before the cluster."""
     source = "import os, sys\nos.system(sys.argv[2])\n" + textwrap.dedent(LOOKING)

@@ -2,13 +2,14 @@
 
 import socket
 from contextlib import closing, nullcontext
+from functools import partial
 
 import pytest
 from support.replicas import Replicas
 
 from lookahead.cluster import layout
 from lookahead.cluster.backup import backup, restore
-from lookahead.core.addresses import TEAM_NETWORKS, is_open_to_teams, team_networks
+from lookahead.core.addresses import TEAM_NETWORKS, is_open_to_teams, opened_to_teams
 from lookahead.core.errors import UsageError
 from lookahead.gateway.callbacks import may_call_back
 from lookahead.store.schema import Schema
@@ -21,19 +22,21 @@ PRIVATE = "10.0.0.7 172.16.3.4 192.168.1.1 100.64.0.1 fd12::1 fec0::1 ::ffff:10.
 def test_a_private_address_is_closed_to_teams_unless_the_operator_has_opened_it(monkeypatch):
     """These are pure functions, and nothing is sent."""
     monkeypatch.delenv(TEAM_NETWORKS, raising=False)
-    assert not any(is_open_to_teams(it) or may_call_back(it, is_local=True) for it in PRIVATE)
-    assert is_open_to_teams("93.184.216.34") and is_open_to_teams("2606:2800:220:1::1")
-    assert [may_call_back("127.0.0.1", is_local) for is_local in (True, False)] == [True, False]
+    assert [opened_to_teams(is_local) for is_local in (True, False)] == [None, ""]
+    assert not any(is_open_to_teams(it, "") or may_call_back(it, None) for it in PRIVATE)
+    assert is_open_to_teams("93.184.216.34", "") and is_open_to_teams("2606:2800:220:1::1", "")
+    assert [may_call_back("127.0.0.1", opened) for opened in (None, "")] == [True, False]
     monkeypatch.setenv(TEAM_NETWORKS, "172.16.0.0/16, fd12::1,127.0.0.0/8,fe80::/10")
-    assert [*filter(is_open_to_teams, [*PRIVATE, "127.0.0.1", "fe80::1"])] == ["172.16.3.4", "fd12::1"]
+    is_open = partial(is_open_to_teams, opened=opened_to_teams(True))
+    assert [*filter(is_open, [*PRIVATE, "127.0.0.1", "fe80::1"])] == ["172.16.3.4", "fd12::1"]
     monkeypatch.setenv(TEAM_NETWORKS, "tools.internal")
     with pytest.raises(UsageError, match=TEAM_NETWORKS):
-        team_networks()
+        opened_to_teams(True)
 
 
 async def test_a_gateway_says_why_it_does_not_connect_for_a_team():
     with socket.create_server(("127.0.0.1", 0)) as own, pytest.raises(PermissionError, match=TEAM_NETWORKS):
-        await dialer._open(Server(*own.getsockname(), None, (), True), (own.family, own.getsockname()), nullcontext)
+        await dialer._open(Server(*own.getsockname(), None, (), ""), (own.family, own.getsockname()), nullcontext)
 
 
 def test_a_restored_token_is_valid_only_if_the_replaced_store_had_it_valid(tmp_path):

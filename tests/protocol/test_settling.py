@@ -7,15 +7,17 @@ import pytest
 
 from lookahead.core.api import Conflict
 from lookahead.core.messages import Park
+from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.outcomes import Outcomes
 from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.record import Place, place_row
 
 
-async def settle_as_the_script_ends(was_silent, stays_unheard=False, ending=None):
+async def settle_as_the_script_ends(was_silent, stays_unheard=False, ending=None, is_latest=False):
     """The runner reports its script's end just after the first look at the record. Returns the writes made."""
     runner = SimpleNamespace(name="runner1", boot="boot", silent=was_silent, entrust=lambda *_: None)
     rows, written = [place_row(1, Place("runner1", "boot", (), "", ()))], []
+    rows += [] if is_latest else [place_row(2, Place("runner2", "other", (), "", ())), Row(Kind.GONE, "", 2, b"")]
     looks = iter([rows, [*rows, Row(Kind.GONE, "", 1, b"")]])
 
     async def read(run, kinds):
@@ -46,6 +48,16 @@ async def test_only_a_call_that_can_have_an_effect_has_to_be_looked_at_again(tel
     assert await settle("a811df45.0l.0.0")
     with pytest.raises(Conflict, match="runner1 has only just come back"):
         await settle("effect.1.0")
+
+
+@pytest.mark.parametrize("tells_another_gateway", [False, True])
+async def test_the_script_that_parked_is_only_waited_for_unless_a_restore_parked_it(tells_another_gateway):
+    def settle(key):
+        return settle_as_the_script_ends(True, tells_another_gateway, Ending(75, Park("cut off", "", key), {}), True)
+
+    assert await settle("effect.1.0") and await settle(None)
+    with pytest.raises(Conflict, match="runner1 has only just come back"):
+        await settle(LOST_RECORD)
 
 
 async def test_it_waits_for_a_runner_that_is_well():

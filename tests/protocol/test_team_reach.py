@@ -42,7 +42,7 @@ async def test_so_does_a_callback_only_if_the_gateway_serves_no_other_machine(is
         due = [[Report(run, 0, (str(server.make_url(f"/{run[-1]}")), secret), run, {}) for run in ("o", "team:a/t")]]
         store = SimpleNamespace(report_batches=AsyncMock(), remove=(ended := AsyncMock()), put_off=ended)
         store.take = AsyncMock(side_effect=lambda *_: due.pop() if due else [])
-        delivering = asyncio.create_task(callbacks.deliver(store, lambda: True, is_local))
+        delivering = asyncio.create_task(callbacks.deliver(store, lambda: True, None if is_local else ""))
         await until(lambda: ended.await_count == 2)
         delivering.cancel()
         await asyncio.wait([delivering])

@@ -9,11 +9,11 @@ SOURCE = """
 import os, sys
 from lookahead.runner import changes, hiding
 hiding.hide(tuple(sys.argv[1:]))
-print(os.listdir(sys.argv[2]), sys.argv[2] in dict(changes.writable_disks(os.getpid())))
+print(os.listdir(sys.argv[3]), sys.argv[3] in dict(changes.writable_disks(os.getpid())))
 """
 
 
 def test_a_hidden_folder_is_empty_and_cannot_be_written(tmp_path):
     (tmp_path / "node/settings").mkdir(parents=True)
-    command = [*AS_A_USER, sys.executable, "-c", SOURCE, tmp_path / "cluster.toml", tmp_path / "node"]
+    command = [*AS_A_USER, sys.executable, "-c", SOURCE, tmp_path / "cluster.toml", "", tmp_path / "node"]
     assert subprocess.check_output(command, text=True) == "[] False\n"

@@ -3,7 +3,10 @@
 import ast
 import asyncio
 import os
+import socket
 import subprocess
+import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -12,13 +15,14 @@ from support.waiting import wait_until
 from support.wheels import BACKEND
 
 from lookahead.core.messages import Exit, Plan
-from lookahead.core.nodes import Alive, FilePiece
+from lookahead.core.nodes import Alive, Ended, FilePiece, Hello
 
 AS_A_USER = ["unshare", "--map-user=1234", "--map-group=1234"]
 pytestmark = pytest.mark.skipif(
     subprocess.run([*AS_A_USER, "--pid", "--fork", "--mount-proc", "true"], capture_output=True).returncode != 0,
     reason="this machine allows no namespaces",
 )
+needs_tun = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="this machine has no /dev/net/tun")
 TRYING = """
         import glob, os, socket, subprocess, sys, time
         def works(action, *args):
@@ -199,3 +203,46 @@ async def test_each_run_sees_the_listed_folders_as_they_are_now_and_no_key_of_th
             assert await gateway.start(source, team="red").line() == f"{price} False 1"
         staying.cancel()
     assert (disk / "saved").read_text() == "12"
+
+
+@needs_tun
+async def test_a_team_has_a_loopback_of_its_own_from_its_build_on(gateway):
+    assert not gateway.messages[Hello][0].lacks_moat
+    gateway.opened = "127.0.0.0/8"
+    with socket.create_server(("127.0.0.1", 0)) as runners, socket.socket(socket.AF_UNIX) as abstract:
+        abstract.bind("")
+        abstract.listen()
+        look = f"""import socket, sys
+sys.reached = [not socket.socket().connect_ex({runners.getsockname()})]
+sys.reached += [not socket.socket(socket.AF_UNIX).connect_ex({abstract.getsockname()})]
+"""
+        serving = f"{look}own = socket.create_server({runners.getsockname()})\nprint(sys.reached)\nown.accept()"
+        assert await gateway.start(serving, team="blue").line() == "[False, False]"
+        assert await gateway.start(f"{look}print(sys.reached)", team="red").line() == "[False, False]"
+        files = project_with("sitecustomize", look, before_build=look + "assert not any(sys.reached)\n")
+        built = gateway.start("import sys\nprint(sys.reached)", files, team="red", project=".")
+        assert await built.line() == "[False, False]"
+
+
+@needs_tun
+async def test_a_shadow_reaches_its_agent_and_the_script_ends_with_its_network(gateway, sim):
+    gateway.opened = ""
+    source = """
+        import httpx, os, lookahead
+        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        for n in range(3):
+            ask(n)
+    """
+    await (attempt := gateway.start(source, team="red", env={"URL": sim.url}, sequential=False)).first(Plan)
+    [bridge] = [it for it in psutil.Process(gateway.runner.pid).children(recursive=True) if it.name() == "slirp4netns"]
+    bridge.kill()
+    assert type(await attempt.end()) is Ended
+
+
+@needs_tun
+@pytest.mark.clusters
+@pytest.mark.skipif(os.geteuid() != 0, reason="it makes a network")
+def test_on_a_cluster_that_serves_other_machines_only_public_and_listed_servers_answer_a_team(tmp_path):
+    command = "unshare", "--net", "--mount", sys.executable, "-m", "support.own_network", tmp_path
+    done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[1])
+    assert done.returncode == 0, done.stdout + done.stderr

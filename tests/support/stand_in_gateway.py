@@ -84,7 +84,7 @@ class StandInGateway:
         self.root, self.data, self._capacity, self._env = root, root / "data" / name, capacity, env or {}
         self.data.mkdir(parents=True)
         self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
-        self._news = asyncio.Event()
+        self._news, self.opened = asyncio.Event(), None
         self.keeps_files, self._terminal, self._prefix = True, terminal, prefix
 
     async def __aenter__(self):
@@ -127,6 +127,7 @@ class StandInGateway:
             trail=tuple(trail),
             written=tuple((len(data), hashlib.sha256(data).hexdigest()) for data in written),
             local=local,
+            opened=self.opened,
         )
         attempt = self._attempts[assign.run, epoch] = Attempt(self, assign)
         for stream, data in enumerate(written, 1):

@@ -61,7 +61,7 @@ class Forks:
         task.add_done_callback(self._tasks.discard)
 
     async def _connect(self, own_address: str) -> None:
-        with suppress(OSError), socket.socket(socket.AF_UNIX) as link:
+        with suppress(OSError), self._kin.new_socket() as link:
             link.setblocking(False)
             link.bind(own_address)
             link.connect(proc.address_for(own_address.encode()))
@@ -77,7 +77,9 @@ class Forks:
 
         with suppress(OSError):
             try:
-                server = await asyncio.start_unix_server(accept, address)
+                with self._kin.new_socket() as listener:
+                    listener.bind(address)
+                    server = await asyncio.start_unix_server(accept, sock=listener.dup())
             finally:
                 self._to_script(Granted(address))
             with closing(server):
@@ -120,8 +122,8 @@ class Forks:
             for slot in self._granted.keys() - self._loans.values():
                 if self._askers[slot].quota == asker.quota and self._askers[slot].pid in asker.lenders:
                     self._loans[key] = slot
-                    self._to_gateway(Leave(key))
-                    self._grant(self._granted[slot]._replace(key=key))
+                    self._to_gateway(Leave(key, is_lent=True))
+                    self._grant(self._granted[slot]._replace(key=key, is_lent=True))
                     break
 
     def _leave(self, key: str, unused: bool = False) -> None:

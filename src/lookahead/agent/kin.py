@@ -5,6 +5,7 @@ Shadows and child processes reach the agent at abstract addresses, which have no
 
 from __future__ import annotations
 
+import socket
 from typing import Any
 
 from lookahead.process import proc
@@ -16,6 +17,10 @@ class Kin:
 
     def locate(self, script: int) -> None:
         """Learn the script's process id, as the agent sees it."""
+
+    def new_socket(self) -> socket.socket:
+        """Return a Unix socket for which abstract addresses mean what they do to the script."""
+        return socket.socket(socket.AF_UNIX)
 
     def peer(self, connection: Any) -> int:
         """Return the id by which the script knows the process at a socket's other end, or 0 for a stranger."""

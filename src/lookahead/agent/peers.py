@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import os
-import socket
 from collections.abc import Callable
 from typing import Any
 
@@ -55,7 +54,7 @@ class Door:
         self.address = f"\0lookahead-{os.urandom(12).hex()}"
         self._loop = asyncio.get_running_loop()
         self._joining: set[asyncio.Task[Any]] = set()
-        self._socket = socket.socket(socket.AF_UNIX)
+        self._socket = kin.new_socket()
         self._socket.setblocking(False)
         self._socket.bind(self.address)
         self._socket.listen(512)

@@ -1,4 +1,7 @@
-"""The IP addresses that only a machine itself, or its own network, should reach."""
+"""The IP addresses that only a machine itself, or its own network, should reach.
+
+`opened` is always a value of $LOOKAHEAD_TEAM_NETWORKS: the private networks that the operator has opened to teams.
+"""
 
 from __future__ import annotations
 
@@ -13,11 +16,14 @@ Address = ipaddress.IPv4Address | ipaddress.IPv6Address
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 
 TEAM_NETWORKS = "LOOKAHEAD_TEAM_NETWORKS"
-CLOSED_TO_TEAMS = f"a gateway sends a team's requests only to public addresses, and to those in its ${TEAM_NETWORKS}"
-_NAT64 = ipaddress.ip_network("64:ff9b::/96")
+CLOSED_TO_TEAMS = f"a team may reach only public addresses, and those in the gateways' ${TEAM_NETWORKS}"
 
-# A cloud gives a machine its credentials at a link-local address, or at one of these.
-_OTHER_METADATA = {"fd00:ec2::254", "fd00:ec2::23", "fd20:ce::254", "168.63.129.16", "100.100.100.200"}
+# A cloud gives a machine its credentials at a link-local address, or at one of those on the second line.
+_MACHINES_OWN = """0.0.0.0 127.0.0.0/8 169.254.0.0/16 :: ::1 fe80::/10
+    fd00:ec2::254 fd00:ec2::23 fd20:ce::254 168.63.129.16 100.100.100.200"""
+_PRIVATE = """0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.0.0.0/24 192.0.2.0/24 192.168.0.0/16 198.18.0.0/15
+    198.51.100.0/24 203.0.113.0/24 224.0.0.0/3 2001::/23 2001:db8::/32 2002::/16 3fff::/20"""
+_THE_REST = "0.0.0.0/0 2000::/3"
 
 
 def address_of(text: str) -> Address | None:
@@ -30,32 +36,46 @@ def address_of(text: str) -> Address | None:
 
 def is_machines_own(text: str) -> bool:
     """Whether this is a loopback or link-local address, or that of a cloud's service for a machine's metadata."""
-    if (address := address_of(text)) is None:
-        return False
-    is_metadata = str(address).partition("%")[0] in _OTHER_METADATA
-    return address.is_loopback or address.is_unspecified or address.is_link_local or is_metadata
+    address = address_of(text)
+    return address is not None and any(address in network for network in _networks(_MACHINES_OWN))
 
 
-def is_open_to_teams(text: str) -> bool:
-    """Whether a gateway may connect to this address for a team. No setting opens the gateway's own machine."""
-    if (address := address_of(text)) is None:
-        return False
-    if address in _NAT64:
-        address = ipaddress.IPv4Address(address.packed[-4:])
-    if is_machines_own(str(address)):
-        return False
-    is_public = address.is_global and not getattr(address, "is_site_local", False)
-    return is_public or any(address in network for network in team_networks())
+def opened_to_teams(is_local: bool) -> str | None:
+    """Return a gateway's `opened`, or None if it confines no team. Raises `UsageError`.
 
-
-def team_networks() -> tuple[Network, ...]:
-    """Return the private networks that the operator has opened to teams, or raise `UsageError`."""
-    return _networks(os.environ.get(TEAM_NETWORKS, ""))
-
-
-@lru_cache(1)
-def _networks(text: str) -> tuple[Network, ...]:
+    A cluster `is_local` if it listens only on loopback. Its teams are then on its machine, and reach all that it does.
+    """
+    opened = os.environ.get(TEAM_NETWORKS, None if is_local else "")
     try:
-        return tuple(map(ipaddress.ip_network, text.replace(",", " ").split()))
+        _networks(opened or "")
     except ValueError as error:
         raise UsageError(f"${TEAM_NETWORKS}: {error}. Write addresses and networks as 10.0.0.7,10.1.0.0/16") from None
+    return opened
+
+
+def is_open_to_teams(text: str, opened: str) -> bool:
+    """Whether this machine may connect to this address for a team."""
+    address = address_of(text)
+    return address is not None and next((is_open for network, is_open in rules(opened) if address in network), False)
+
+
+@lru_cache(8)
+def rules(opened: str) -> tuple[tuple[Network, bool], ...]:
+    """Return networks, and whether each is open to teams. The first that has an address decides, or else it is closed.
+
+    This machine's public addresses count as private, since no firewall outside it sees a connection to them.
+    """
+    import psutil
+
+    found = (each for interface in psutil.net_if_addrs().values() for each in interface)
+    own = " ".join(each.address for each in found if each.family in (socket.AF_INET, socket.AF_INET6))
+    lists = (_MACHINES_OWN, False), (opened, True), (_PRIVATE, False), (own, False), (_THE_REST, True)
+    return tuple((network, is_open) for text, is_open in lists for network in _networks(text))
+
+
+@lru_cache(32)
+def _networks(text: str) -> tuple[Network, ...]:
+    """Return those in a list, and the IPv6 networks by which NAT64 leads to them."""
+    listed = [ipaddress.ip_network(word.partition("%")[0]) for word in text.replace(",", " ").split()]
+    nat64 = (f"64:ff9b::{each.network_address}/{96 + each.prefixlen}" for each in listed if each.version == 4)
+    return *listed, *map(ipaddress.ip_network, nat64)

@@ -44,6 +44,7 @@ class Hello(NamedTuple):
     team: str = ""
     lacks_walls: bool = False  # It cannot keep scripts apart, so it takes only the runs of its `team`, or of none.
     link: str = ""  # Names this connection, if the runner sends requests itself: see `core.orders`.
+    lacks_moat: bool = False  # It cannot obey `Assign.opened`.
 
 
 @record
@@ -179,11 +180,12 @@ class Assign(NamedTuple):
     quotas: dict[str, tuple[Any, ...]]  # The fields of each `config.Quota`, as the gateway knows them.
     trail: tuple[bytes, ...]
     written: tuple[tuple[int, str], ...]  # For streams 1 and 2: how many bytes are saved, and their SHA-256 in hex.
-    local: bool  # Whether the gateway is on the runner's machine.
+    local: bool  # Whether the gateway has the script's loopback.
     suspect: bool = False  # This script may be what killed its last runner. That holds until `Cleared`.
     cores: float = 0.0  # That it is expected to keep busy.
     store_time: float | None = None  # By the store's clock, which tells a resumed script how long it was down.
     is_alone: bool = False  # All of the run's earlier scripts are known to have ended.
+    opened: str | None = None  # If the script may reach only public addresses and these networks: see `core.addresses`.
 
 
 @record

@@ -55,14 +55,14 @@ _EVICTED = Cut("its runner is slow, or has been told to stop", 0)
 _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
 
 
-def _outward_only(message: Any) -> Any:
+def _outward_only(message: Any, opened: str) -> Any:
     """Keep the requests in a runner's message from what only the gateway's own machine should reach.
 
     A runner has its script send such requests itself, but a name may resolve otherwise here than it did there.
     """
     if type(message) is Plan:
-        return message._replace(add=tuple(map(_outward_only, message.add)))
-    return message._replace(request=message.request._replace(is_outward_only=True)) if message.request else message
+        return message._replace(add=tuple(_outward_only(guess, opened) for guess in message.add))
+    return message._replace(request=message.request.confined_to(opened)) if message.request else message
 
 
 class Attempt:
@@ -81,7 +81,7 @@ class Attempt:
         self._held: list[Any] = []  # What the runner has said during the tryout, for which the record stands still.
         self._pulled_at = -FINISH_SECONDS
         owner = Owner(claim.job.submitter, claim.job.program, claim.job.priority, claim.job.team)
-        self._hub = hub
+        self._hub, self._opened = hub, hub.opened if claim.job.team else None
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
@@ -125,14 +125,18 @@ class Attempt:
         run, job = self._claim.run, self._claim.job
         written = tuple((len(stream), sha256(stream).hexdigest()) for stream in (record.output[1], record.output[2]))
         runner.allow_folder(job.bundle)
-        assign = Assign(run, epoch, job, self.env, quotas, tuple(record.trail), written, runner.local)
+        assign = Assign(run, epoch, job, self.env, quotas, tuple(record.trail), written, self._is_local(runner))
         for stream, data in record.output.items():
             if data:
                 runner.channel.send(Saved(stream, bytes(data), tuple(record.loose)))
         if (lead := self._hub.store_lead) is not None:
             assign = assign._replace(store_time=time.monotonic() + lead)
-        cores = self.witness.program.cores
+        assign, cores = assign._replace(opened=self._opened), self.witness.program.cores
         runner.channel.send(assign._replace(suspect=self.is_suspect, cores=cores, is_alone=is_alone))
+
+    def _is_local(self, runner: Runner | None) -> bool:
+        """Whether the script has this gateway's loopback, if it is on that runner."""
+        return runner is not None and runner.local and self._opened is None
 
     async def adopt(self, fleet: Fleet, record: Record, silence: float = 0.0) -> Runner | None:
         """Take over the run's last script if it is alive, and return its runner. Otherwise one has to be started.
@@ -154,8 +158,8 @@ class Attempt:
         self._adopted, self._adopting = record.places[born], asyncio.get_running_loop().create_future()
         self._begun = {*record.intents, *record.parts}
         self._join(runner)
-        written = len(record.output[1]), len(record.output[2])
-        runner.channel.send(Adopt(run, epoch, born, len(record.trail), seal_of(record.trail), written, runner.local))
+        written, is_local = (len(record.output[1]), len(record.output[2])), self._is_local(runner)
+        runner.channel.send(Adopt(run, epoch, born, len(record.trail), seal_of(record.trail), written, is_local))
         return runner if type(await self._adopting) is Rejoined else None
 
     # From the runner.
@@ -178,8 +182,8 @@ class Attempt:
             return self._end_tryout() if kind in (Exit, Park) else None
         if self._claim.job.team and not is_well_formed(message):
             return self.stop(Cut(f"its script has sent a malformed {kind.__name__}", 2, final=True))
-        if self._claim.job.team and kind in (Need, Plan, Flying) and not (self._runner and self._runner.local):
-            message = _outward_only(message)
+        if self._claim.job.team and kind in (Need, Plan, Flying) and not self._is_local(self._runner):
+            message = _outward_only(message, self._opened or "")
         if kind is Trail and not (self._leaving_since is not None and self._alone):
             self.witness.steps.add(message.entries)
         elif kind is Trail and (count := self.witness.steps.add_until_it_acts(message.entries)) is not None:

@@ -29,13 +29,13 @@ _LOOK_SECONDS = 0.25
 _AT_ONCE = 500
 
 
-async def deliver(store: Callbacks, leads: Callable[[], bool], is_local: bool) -> None:
+async def deliver(store: Callbacks, leads: Callable[[], bool], opened: str | None) -> None:
     """Send the callbacks that are due, for ever.
 
-    A team's callback may go to the gateway's own machine only if the gateway `is_local`, and so serves no other.
+    `opened` is as `opened_to_teams` gives it. Only with None may a team's callback go to the gateway's own machine.
     """
     sending: set[asyncio.Task[None]] = set()
-    is_open = partial(may_call_back, is_local=is_local)
+    is_open = partial(may_call_back, opened=opened)
     async with _session(bool) as anywhere, _session(is_open) as for_teams, asyncio.TaskGroup() as group:
         while True:
             await asyncio.sleep(_LOOK_SECONDS)
@@ -51,9 +51,10 @@ async def deliver(store: Callbacks, leads: Callable[[], bool], is_local: bool) -
                 log.exception("the callbacks could not be read")
 
 
-def may_call_back(host: str, is_local: bool) -> bool:
+def may_call_back(host: str, opened: str | None) -> bool:
     """Tell whether a team's callback may go to this IP address."""
-    return is_open_to_teams(host) or bool(is_local and (address := address_of(host)) and address.is_loopback)
+    is_loopback = bool((address := address_of(host)) and address.is_loopback)
+    return is_open_to_teams(host, opened or "") or (is_loopback and opened is None)
 
 
 def _session(is_open: Callable[[str], bool]) -> aiohttp.ClientSession:

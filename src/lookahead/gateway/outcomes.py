@@ -13,6 +13,7 @@ from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
 from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
+from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.actors import Actors
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.peers import Peers
@@ -28,6 +29,18 @@ _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
+
+
+def _may_carry_out(run: Run, record: Record) -> set[int]:
+    """Return the scripts that could have given the run's call an effect since it parked.
+
+    A call that may start early has none. Only a restore parks a run unasked: any other park is the answer to the latest
+    script, which does not make that call afterwards.
+    """
+    park = run.ending.park if run.ending else None
+    if park is None or (park.key or "").startswith(LOST_RECORD):
+        return set(record.places)
+    return set() if park.key and may_be_early(park.key) else record.places.keys() - {max(record.places, default=0)}
 
 
 def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) -> Place | None:
@@ -119,8 +132,8 @@ class Outcomes:
                     f"{back.runner} has only just come back, and may have carried out that call since the run parked. "
                     "Find out again whether the call took effect, and settle then",
                 )
-            if not (key and may_be_early(key)):  # A call that may start early has no effect to look for.
-                away |= {born: record.places[born] for born in unheard if record.places[born].boot not in heard}
+            suspects = unheard & _may_carry_out(run, record)
+            away |= {born: record.places[born] for born in suspects if record.places[born].boot not in heard}
             if key in record.intents:
                 alive += filter(None, [await self.actors.sender(run.id, record.intents[key])])
             if force or not alive:

@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import struct
+import weakref
 from contextlib import suppress
 from typing import Any
 
@@ -16,13 +17,33 @@ from lookahead.purity import workers
 
 _CREDENTIALS = struct.Struct("3i")  # A process, a user and a group.
 _POLICY = 38  # The place of the scheduling policy in `proc.status`.
+_SUPPLY_SECONDS = 5.0
+
+
+class SocketSupply:
+    """New Unix sockets of the network inside a `moat`, which sends them ahead of need."""
+
+    def __init__(self) -> None:
+        self._link, self.far_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self._link.settimeout(_SUPPLY_SECONDS)
+        weakref.finalize(self, self._link.close)
+
+    def take(self) -> socket.socket | None:
+        """Return None once the moat has ended, and its scripts with it."""
+        if not (fds := socket.recv_fds(self._link, 1, 1)[1]):
+            return None
+        os.set_inheritable(fds[0], False)
+        return socket.socket(fileno=fds[0])
 
 
 class EnclosedKin(Kin):
     """The script's processes are those of its namespace of process ids."""
 
-    def __init__(self) -> None:
-        self._table, self._namespace = "nowhere/", ""
+    def __init__(self, supply: SocketSupply | None) -> None:
+        self._table, self._namespace, self._supply = "nowhere/", "", supply
+
+    def new_socket(self) -> socket.socket:
+        return (self._supply.take() if self._supply else None) or super().new_socket()
 
     def locate(self, script: int) -> None:
         self._table, self._namespace = f"{script}/root/proc/", _namespace_of(script)

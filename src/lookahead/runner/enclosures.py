@@ -7,6 +7,8 @@ A zygote may load a team's packages, or obey its variables, so it is enclosed to
 team's packages, and a *yard*: a folder into which the runner moves the folder of each run that is forked from it. A
 zygote that has loaded nothing of any team's serves them all. A script sees the same less the yard, and its own folder.
 
+Where teams are kept from the runner's network, the outer walls stand in a `moat`, and no two teams share a zygote.
+
 The runner follows no link in a folder that has been in a yard, or that a build could write.
 """
 
@@ -21,6 +23,7 @@ import os
 import re
 import sys
 import tempfile
+import weakref
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -29,7 +32,8 @@ from typing import Any
 import lookahead
 from lookahead.core import memory_files
 from lookahead.core.errors import UsageError
-from lookahead.runner import walls
+from lookahead.runner import moat, walls
+from lookahead.runner.enclosed_kin import SocketSupply
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.walls import View
 
@@ -51,8 +55,10 @@ _TRIAL = "from lookahead.runner import walls; walls.enter(walls.View(())); print
 class Enclosure:
     """What one team's programs see, or those that serve all teams."""
 
-    def __init__(self, view: View, yard: Path, env: dict[str, str]) -> None:
-        self._view, self.yard, self._env = view, yard, env
+    def __init__(self, view: View, yard: Path, env: dict[str, str], opened: str | None) -> None:
+        """With `opened`, which is as in `core.addresses`, each command gets a network of its own."""
+        self._view, self.yard, self._env, self._opened = view, yard, env, opened
+        self.supplies = weakref.WeakKeyDictionary[asyncio.subprocess.Process, SocketSupply]()  # Of those networks.
 
     def shows(self, path: str) -> bool:
         return _is_within(os.path.realpath(path), [*self._view.shown, *dict(self._view.writable)])
@@ -66,8 +72,15 @@ class Enclosure:
             marshal.dump((tuple(view), _system_call_filter(), list(command), env, cwd), order)
             order.seek(0)
             options["pass_fds"] = [order.fileno(), *options.get("pass_fds", ())]
-            program = sys.executable, "-I", "-S", walls.__file__, str(order.fileno())
-            return await asyncio.create_subprocess_exec(*program, env=self._env, cwd="/", **options)
+            python = functools.partial(asyncio.create_subprocess_exec, sys.executable, env=self._env, cwd="/")
+            if self._opened is None:
+                return await python("-I", "-S", walls.__file__, str(order.fileno()), **options)
+            with (supply := SocketSupply()).far_end as far_end:
+                options["pass_fds"].append(far_end.fileno())
+                arguments = str(order.fileno()), str(far_end.fileno()), self._opened
+                process = await python("-P", "-m", moat.__name__, *arguments, **options)
+            self.supplies[process] = supply
+            return process
 
     def view_for(self, folder: Path, seen_at: Path, memory_limit: int | None) -> View:
         """Return what a script sees whose folder is in the yard."""
@@ -91,7 +104,7 @@ class Enclosures:
         self._wanted, self._secrets = _wanted_paths(self.env), [str(data), str(folders.root), *secrets]
         self._view, self._stamps = _common_view(self._wanted, self._shared, self._secrets), list[tuple[int, ...]]()
         self.env["HOME"] = self._view.home
-        self._made: dict[str | None, Enclosure] = {}
+        self._made: dict[tuple[str | None, str | None], Enclosure] = {}
 
     def folder_of(self, team: str) -> Path:
         """Return the folder in which the runner keeps a team's packages and caches."""
@@ -99,17 +112,17 @@ class Enclosures:
         folder.mkdir(0o700, parents=True, exist_ok=True)
         return folder
 
-    def of(self, team: str | None) -> Enclosure:
+    def of(self, team: str | None, opened: str | None) -> Enclosure:
         """Return a team's enclosure, or with None, the one into which nothing of any team's is loaded."""
         # A mount follows the folder that it was made of, so one that has been replaced needs new walls.
         stamps = list(map(_stamp, (*self._wanted, *self._shared, *self._view.shown)))
         if stamps != self._stamps:
             self._view, self._stamps, self._made = _common_view(self._wanted, self._shared, self._secrets), stamps, {}
-        if team not in self._made:
-            self._made[team] = self._make(team)
-        return self._made[team]
+        if (team, opened) not in self._made:
+            self._made[team, opened] = self._make(team, opened)
+        return self._made[team, opened]
 
-    def _make(self, team: str | None) -> Enclosure:
+    def _make(self, team: str | None, opened: str | None) -> Enclosure:
         self._yards = self._yards or self._folders.claim_any()
         view, yard = self._view, self._yards.locked / "common"
         if team is not None:
@@ -117,18 +130,25 @@ class Enclosures:
             view, yard = view._replace(shown=(*view.shown, str(folder / "packages"))), yard.with_name(folder.name)
             _make_readable(folder / "packages")
         _make_readable(yard)
-        return Enclosure(view, yard, self.env)
+        if opened is not None and os.path.exists(moat.RESOLVER_FILE):
+            text = moat.resolver_settings().encode()
+            settings = yard.with_name(hashlib.sha256(text).hexdigest())
+            if not settings.exists() or settings.read_bytes() != text:
+                settings.write_bytes(text)
+                settings.chmod(0o644)
+            view = view._replace(replaced=((str(settings), os.path.realpath(moat.RESOLVER_FILE)),))
+        return Enclosure(view, yard, self.env, opened)
 
     async def close(self) -> None:
         if self._yards:
             await self._folders.release(self._yards)
 
-    async def obstacle(self) -> str | None:
-        """Try both kinds of walls, and return why this machine does not allow them, if it does not."""
+    async def obstacle(self, opened: str | None) -> str | None:
+        """Try both kinds of walls, in a moat if `opened` asks for one, and return why that fails, if it does."""
         command = ["/bin/sh", "-c", '"$0" -c "$1" | cat', sys.executable, _TRIAL]  # `cat` waits for the inner process.
         pipes = {"stdout": asyncio.subprocess.PIPE, "stderr": asyncio.subprocess.STDOUT}
         try:
-            trial = await Enclosure(self._view, Path(), self.env).start(
+            trial = await Enclosure(self._view, Path(), self.env, opened).start(
                 *command, writable=(), env=self.env, cwd="/", **pipes
             )
         except (OSError, RuntimeError) as error:  # The latter if libseccomp is missing.

@@ -28,12 +28,14 @@ _libc.mount.argtypes = [*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p]
 
 
 def secret_places(setup: Setup) -> tuple[str, ...]:
-    """Return the setup's secret file and the other nodes' folders, or raise `UsageError` if they cannot be hidden.
+    """Return the secret file, the folder to cover for it and the other nodes' folders, or raise `UsageError`.
 
-    A fork tries that, since some kernels refuse only once a process is in a namespace that it cannot leave.
+    A fork tries to hide them, since some kernels refuse only once a process is in a namespace that it cannot leave.
     """
     runner, file = setup.node, setup.secret_file
-    places = file, *(folder for folder in setup.other_nodes if not Path(runner.data).is_relative_to(folder))
+    is_covered = file and (_has_own_folder(file) or not setup.trust_scripts)
+    cover = os.path.dirname(os.path.realpath(file)) if is_covered else ""
+    places = file, cover, *(folder for folder in setup.other_nodes if not Path(runner.data).is_relative_to(folder))
     if not (trial := os.fork()):
         try:
             hide(places)
@@ -50,8 +52,8 @@ def secret_places(setup: Setup) -> tuple[str, ...]:
         if file:
             log.warning("scripts can read %s", file)
         return ()
-    if setup.other_nodes and not _own_folder(file):
-        log.warning("running scripts can read %s if it is replaced: keep it in a folder that `init` made", file)
+    if setup.other_nodes and not cover:
+        log.warning("running scripts can read %s if it is replaced", file)
     return places
 
 
@@ -59,15 +61,15 @@ def hide(places: tuple[str, ...]) -> None:
     """Hide what `secret_places` has returned from this process, and from all that it starts."""
     if not places:
         return
-    settings, *nodes = places
+    settings, cover, *nodes = places
     _enter_namespace()
     for folder in filter(os.path.isdir, nodes):
         _libc.umount2(os.fsencode(folder), _LAZILY)  # Or this copy of the mount would keep that node's disk busy.
         if os.path.isdir(os.path.join(folder, "settings")):
             with suppress(FileNotFoundError):
                 _mount(b"none", folder, b"tmpfs", _READ_ONLY)  # Or a command would be taken to have written there.
-    if folder := _own_folder(settings):
-        _cover_folder(folder)
+    if cover:
+        _cover_folder(cover, os.path.basename(os.path.realpath(settings)))
     else:
         _cover_file(settings)
         _cover_file(f"{os.path.realpath(settings)}.next")  # A rotation that was cut short leaves the next secret there.
@@ -75,16 +77,15 @@ def hide(places: tuple[str, ...]) -> None:
         walls.drop_capabilities()
 
 
-def _own_folder(settings: str) -> str:
-    """Return the folder of a cluster.toml if it was made for the cluster, and otherwise an empty string."""
+def _has_own_folder(settings: str) -> bool:
+    """Tell whether this is a cluster.toml in a folder that was made for the cluster."""
     path = Path(os.path.realpath(settings))
     with suppress(OSError, ValueError):
-        if path.name == FILE_NAME and path.with_name(".gitignore").read_text().startswith(KEPT_OUT_OF_GIT):
-            return str(path.parent)
-    return ""
+        return path.name == FILE_NAME and path.with_name(".gitignore").read_text().startswith(KEPT_OUT_OF_GIT)
+    return False
 
 
-def _cover_folder(folder: str) -> None:
+def _cover_folder(folder: str, secret: str) -> None:
     """Put a read-only folder in its place, which has all its present entries but those that may hold the secret.
 
     A file loses its cover when it is replaced, and a folder does not.
@@ -100,10 +101,10 @@ def _cover_folder(folder: str) -> None:
             elif source.is_dir():
                 target.mkdir()
                 _mount(os.fsencode(source), str(target), None, _BIND | _RECURSIVE)
-            elif FILE_NAME not in name and not name.startswith("tmp"):  # Else it may be an editor's copy, or ours.
+            elif secret not in name and not name.startswith("tmp"):  # Else it may be an editor's copy, or ours.
                 target.touch()
                 _mount(os.fsencode(source), str(target), None, _BIND)
-    Path(folder, FILE_NAME).touch()
+    Path(folder, secret).touch()
     _mount(None, folder, None, _BIND | _AGAIN | _READ_ONLY)
     os.close(below)
 

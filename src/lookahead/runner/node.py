@@ -56,7 +56,7 @@ class Runner:
     def __init__(self, setup: Setup, join: Join | None) -> None:
         self._node = node = setup.node
         self._roster, self._join = Roster(setup.membership), join
-        self._has_walls = self.is_dismissed = False
+        self.is_dismissed = False
         self._workshop = Workshop(setup)
         self._pressure = self._workshop.pressure
         self._boot = os.urandom(8).hex()
@@ -78,7 +78,7 @@ class Runner:
         loop = asyncio.get_running_loop()
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
-        self._has_walls = await self._workshop.try_walls()
+        await self._workshop.try_walls()
         self._pulse.beaten()
         async with asyncio.TaskGroup() as group:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
@@ -168,7 +168,8 @@ class Runner:
                 cores=self._pressure.cores, cores_name=self._pressure.cores_name, zone=self._node.zone
             )
             _, token, team = self._roster.membership.identity
-            hello = hello._replace(token=token, team=team, lacks_walls=not self._has_walls)
+            hello = hello._replace(token=token, team=team, lacks_walls=not self._workshop.has_walls)
+            hello = hello._replace(lacks_moat=not self._workshop.has_moat)
             hello = hello._replace(link=link.line.name if self._node.sends_calls else "")
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())

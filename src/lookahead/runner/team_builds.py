@@ -24,7 +24,7 @@ class _EnclosedBuilder(Builder):
         return await self._enclosure().start(*command, writable=[self._cache, *writable], **options)
 
 
-def installer_for(team: str, enclosures: Enclosures, runners_env: dict[str, str]) -> Installer:
+def installer_for(team: str, opened: str | None, enclosures: Enclosures, runners_env: dict[str, str]) -> Installer:
     """Return an installer that shares neither its results nor uv's cache with any other team."""
     folder = enclosures.folder_of(team)
     if not (cache := folder / "uv").exists():
@@ -32,4 +32,4 @@ def installer_for(team: str, enclosures: Enclosures, runners_env: dict[str, str]
         hand_over(cache)
     settings = {name: value for name, value in runners_env.items() if name.startswith("UV_")}
     env = enclosures.env | settings | {"UV_CACHE_DIR": str(cache)}
-    return Installer(folder / "packages", env, _EnclosedBuilder(lambda: enclosures.of(team), cache))
+    return Installer(folder / "packages", env, _EnclosedBuilder(lambda: enclosures.of(team, opened), cache))

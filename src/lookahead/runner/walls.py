@@ -24,12 +24,13 @@ NOBODY = 65534
 """The user and group that a command gets if the runner is root."""
 
 _NEW_MOUNTS, _NEW_IPC, _NEW_USERS, _NEW_PIDS = 0x20000, 0x8000000, 0x10000000, 0x20000000
+_WALLS, NEW_NETWORK = _NEW_MOUNTS | _NEW_IPC | _NEW_PIDS, 0x40000000
 _RECURSIVE, _PRIVATE, _NO_SETUID, _NO_DEVICES, _NO_PROGRAMS, _LAZILY = 0x4000, 0x40000, 2, 4, 8, 2
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442  # These have the same numbers on every architecture.
 _WORKING_FOLDER, _CLONE_TREE, _WHOLE_TREE, _EMPTY_PATH, _FROM_EMPTY_PATH, _READ_ONLY = -100, 1, 0x8000, 0x1000, 4, 1
-_SET_DEATH_SIGNAL, _SET_SECCOMP, _FILTER_MODE, _NO_NEW_PRIVILEGES = 1, 22, 2, 38
+_SET_DEATH_SIGNAL, _SET_SECCOMP, _FILTER_MODE, _NO_NEW_PRIVILEGES, _AMBIENT, _RAISE = 1, 22, 2, 38, 47, 2
 _CAPABILITIES_VERSION = 0x20080522
-_GROUP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+GROUP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _DEVICES = tuple(f"/dev/{name}" for name in ("null", "zero", "full", "random", "urandom", "tty"))
 _DEVICE_LINKS = {
@@ -52,6 +53,7 @@ class View(NamedTuple):
     covered: tuple[str, ...] = ()  # Folders within the others that look empty, but for what is shown below them.
     home: str = "/home/script"
     scratch_bytes: int = 0  # The most that the new file system holds. With 0, that is a quarter of the memory.
+    replaced: tuple[tuple[str, str], ...] = ()  # Read-only files, each with the path at which it stands in for another.
 
 
 def enter(view: View) -> None:
@@ -59,7 +61,7 @@ def enter(view: View) -> None:
 
     The caller keeps the capabilities with which it made the walls, until `drop_capabilities`.
     """
-    _unshare()
+    unshare(_WALLS)
     if os.fork():
         os._exit(0)
     _build(view)
@@ -71,6 +73,18 @@ def enter(view: View) -> None:
 
 def drop_capabilities() -> None:
     check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()), "capset")
+
+
+def pass_on(capability: int) -> None:
+    """Keep only this capability, and let the next program have it."""
+    sets = (ctypes.c_uint32 * 6)(*[1 << capability] * 3)
+    check(_libc.capset((ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), sets), "capset")
+    check(_libc.prctl(_AMBIENT, *map(ctypes.c_ulong, (_RAISE, capability, 0, 0))), "an ambient capability")
+
+
+def die_with_parent() -> None:
+    """A change of this process's ids or user namespace undoes it."""
+    _libc.prctl(_SET_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
 
 
 def enter_user_namespace(others: int) -> None:
@@ -98,9 +112,8 @@ def check(result: int, subject: str) -> int:
     return result
 
 
-def _unshare() -> None:
+def unshare(namespaces: int) -> None:
     """Root needs no user namespace, and from inside one it could not become another user."""
-    namespaces = _NEW_MOUNTS | _NEW_IPC | _NEW_PIDS
     if os.geteuid():
         enter_user_namespace(namespaces)
     else:
@@ -114,6 +127,7 @@ def _build(view: View) -> None:
     trees = {path: _copy_mounts(path, True) for path in view.shown if path not in links and os.path.exists(path)}
     trees |= {inside: _copy_mounts(outside, False) for outside, inside in view.writable}
     trees |= {path: _copy_mounts(path, False) for path in _DEVICES}
+    stand_ins = {inside: _copy_mounts(outside, True) for outside, inside in view.replaced}
     links |= _DEVICE_LINKS
 
     mask = os.umask(0o022)
@@ -139,6 +153,8 @@ def _build(view: View) -> None:
                 os.symlink(links[path], path)
         else:
             _mount_new("tmpfs", path, _NO_DEVICES, "mode=755,size=1m")
+    for path, tree in stand_ins.items():
+        _attach(tree, path)
     for path in view.covered:
         _make_read_only(_WORKING_FOLDER, path, 0)
     _close_folders("/", {*_TEMPORARY, view.home})
@@ -201,27 +217,27 @@ def _give_up_privileges(system_call_filter: bytes) -> None:
     check(_libc.prctl(_SET_SECCOMP, _FILTER_MODE, program, 0, 0), "seccomp")
 
 
-def _run(order: int) -> NoReturn:
+def run(order: int) -> NoReturn:
     """Run the command that the file `order` describes, and exit with its code. If this process is killed, so is it."""
     with open(order, "rb") as file:
         view, system_call_filter, command, env, folder = marshal.load(file)
-    _unshare()
-    _libc.prctl(_SET_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)  # So even a frozen script ends with its runner.
+    unshare(_WALLS)
+    die_with_parent()  # So even a frozen script ends with its runner.
     if child := os.fork():
-        for number in _GROUP_SIGNALS:
+        for number in GROUP_SIGNALS:
             signal.signal(number, signal.SIG_IGN)
         os.closerange(0, os.sysconf("SC_OPEN_MAX"))
         os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) & 0xFF)
     leave_group()  # A signal to one's own group would pass through the walls.
     _build(View(*view))
     _give_up_privileges(system_call_filter)
-    _libc.prctl(_SET_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
+    die_with_parent()
     os.chdir(folder)
     os.execve(command[0], command, env)
 
 
 if __name__ == "__main__":
     try:
-        _run(int(sys.argv[1]))
+        run(int(sys.argv[1]))
     except OSError as error:
         sys.exit(str(error))

@@ -61,6 +61,7 @@ class Interpreter:
         self, link: socket.socket, process: asyncio.subprocess.Process, warmed: Warmed, enclosure: Enclosure | None
     ) -> None:
         self._link, self._process, self.warmed, self.enclosure = link, process, warmed, enclosure
+        self.supply = enclosure.supplies.get(process) if enclosure else None
 
     @classmethod
     async def start(cls, modules: tuple[str, ...], env: dict[str, str], enclosure: Enclosure | None) -> Interpreter:
@@ -119,15 +120,20 @@ class Interpreters:
         self._variables = defaultdict[str, set[str]](set)  # By team: those seen to be read by some import.
 
     async def pick(
-        self, modules: tuple[str, ...], env: dict[str, str], own: Iterable[str], team: str = ""
+        self,
+        modules: tuple[str, ...],
+        env: dict[str, str],
+        own: Iterable[str],
+        team: str = "",
+        opened: str | None = None,
     ) -> Interpreter:
         """One that differs from a new Python with `env` only by its imports. `own` names the script's modules."""
         while True:
-            recipe = self._recipe(modules, env, team)
+            recipe = self._recipe(modules, env, team, opened)
             interpreter = await self._get(recipe)
             warmed = interpreter.warmed
             self._variables[team].update(warmed.variables)
-            if recipe != self._recipe(modules, env, team):
+            if recipe != self._recipe(modules, env, team, opened):
                 continue
             if not modules or (warmed.forkable and set(warmed.modules).isdisjoint(own)):
                 return interpreter
@@ -140,7 +146,7 @@ class Interpreters:
             if self._started[recipe].done() and idle > (IDLE_SECONDS if rank < MOST_INTERPRETERS else 1.0):
                 self._forget(recipe)
 
-    def _recipe(self, modules: tuple[str, ...], env: dict[str, str], team: str) -> _Recipe:
+    def _recipe(self, modules: tuple[str, ...], env: dict[str, str], team: str, opened: str | None) -> _Recipe:
         early = {name: env[name] for name in env if name.startswith(READ_AT_START) or name in self._variables[team]}
         if "PYTHONPATH" in early:  # Relative entries mean the run's folder, and are added after the fork.
             early["PYTHONPATH"] = os.pathsep.join(filter(os.path.isabs, search_path(early)))
@@ -148,7 +154,7 @@ class Interpreters:
         if team and self._enclosures:
             base = self._enclosures.env
             is_ordinary = early.items() <= ({"PYTHONPATH": ""} | base).items()
-            enclosure = self._enclosures.of(None if is_ordinary else team)
+            enclosure = self._enclosures.of(None if is_ordinary and opened is None else team, opened)
         return _Recipe(modules, tuple(sorted((base | early).items())), _installed(), enclosure)
 
     async def _get(self, recipe: _Recipe) -> Interpreter:

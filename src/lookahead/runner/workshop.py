@@ -69,7 +69,7 @@ class _Ready(NamedTuple):
 class Workshop:
     def __init__(self, setup: Setup) -> None:
         node, membership = setup.node, setup.membership
-        self._only_team, self._has_walls = membership.identity.team, True
+        self._only_team, self.has_walls, self.has_moat = membership.identity.team, False, False
         data, self.folders = Path(node.data), Folders(membership.paths_salt)
         self._seal = Seal(hmac.digest(membership.key.encode(), b"cached folders", "sha256"))
         self._hidden = hiding.secret_places(setup)
@@ -82,7 +82,8 @@ class Workshop:
         ceilings = (str(self.folders.root), self._base_env.get("GIT_CEILING_DIRECTORIES"))
         self._base_env["GIT_CEILING_DIRECTORIES"] = os.pathsep.join(filter(None, ceilings))
         builder = dependencies.Builder(partial(hiding.hide, self._hidden))
-        self._installers = {"": dependencies.Installer(self._packages, self._base_env, builder)}  # By team.
+        self._own_installer = dependencies.Installer(self._packages, self._base_env, builder)
+        self._installers: dict[tuple[str, str | None], dependencies.Installer] = {}  # By team and opened networks.
         secrets = [path for path in (setup.secret_file, *setup.other_nodes) if path]
         self.enclosures = Enclosures(data, self.folders, secrets, self._base_env)
         common = data.parent if data.name == node.name and os.access(data.parent, os.W_OK) else data
@@ -90,13 +91,18 @@ class Workshop:
         self.starts = Starts(setup.neighbours, self.pressure.cores)
         self.interpreters = Interpreters(self._base_env, self.enclosures)
 
-    async def try_walls(self) -> bool:
-        """Find out whether scripts can be kept apart on this machine."""
-        if obstacle := await self.enclosures.obstacle():
-            whose = f"team {self._only_team}" if self._only_team else "no team"
+    async def try_walls(self) -> None:
+        """Find out whether scripts can be kept apart on this machine, and from its network."""
+        obstacle, to_moat = await asyncio.gather(self.enclosures.obstacle(None), self.enclosures.obstacle(""))
+        whose = f"team {self._only_team}" if self._only_team else "no team"
+        if obstacle:
             log.warning("this runner cannot keep scripts apart (%s), so it takes only runs of %s", obstacle, whose)
-        self._has_walls = not obstacle
-        return self._has_walls
+        elif to_moat:
+            log.warning(
+                "this runner cannot keep teams from its network (%s). If gateways ask that, it takes only runs of %s",
+                *(to_moat, whose),
+            )
+        self.has_walls, self.has_moat = not obstacle, not (obstacle or to_moat)
 
     def branch_counts(self, team: str) -> Path:
         return self.enclosures.folder_of(team) / "branches" if team else self._branch_counts
@@ -106,11 +112,12 @@ class Workshop:
         store_lead = None if assign.store_time is None else assign.store_time - time.monotonic()
         folder = claimed.path
         job, env = assign.job, dict(assign.env)
-        if job.team == self._only_team and not self._has_walls:
+        if job.team == self._only_team and not self.has_walls:
             job = job._replace(team="")
+        opened = None if job.team == self._only_team and not self.has_moat else assign.opened
         if env.get("PYTHONHASHSEED") in ("", "random"):  # Every attempt must have the same.
             env["PYTHONHASHSEED"] = str(zlib.crc32(assign.run.encode()))
-        shipped, env, libraries, own = await self._get_ready(job, env, folder, fetch)
+        shipped, env, libraries, own = await self._get_ready(job, env, folder, fetch, opened)
         quotas = {name: wire.fit(Quota, fields) for name, fields in assign.quotas.items()}
         settings = job.settings(assign.run, quotas)._replace(
             loopback_is_remote=not assign.local,
@@ -120,7 +127,7 @@ class Workshop:
         )
         with ExitStack() as theirs, ExitStack() as ours:
             place = await self.starts.place(theirs, job.team)
-            interpreter = await self.interpreters.pick(libraries.warm, env, own, job.team)
+            interpreter = await self.interpreters.pick(libraries.warm, env, own, job.team, opened)
             shadowed = tuple(own.intersection(interpreter.warmed.modules))
             launch = Launch(
                 str(folder),
@@ -149,18 +156,19 @@ class Workshop:
                 Descriptors(told, place, lock, keeper[1].fileno(), agent[1].fileno(), stdin, out[1], err[1])
             )
             ours.pop_all()
-        return Process(keeper[0], agent[0], {1: out[0], 2: err[0]}, shipped, EnclosedKin() if enclosure else Kin())
+        kin = EnclosedKin(interpreter.supply) if enclosure else Kin()
+        return Process(keeper[0], agent[0], {1: out[0], 2: err[0]}, shipped, kin)
 
     async def prepare(self, asked: Prepare, fetch: Fetch) -> None:
         """A failure is left for a real attempt to report."""
         with suppress(CannotStart, CannotInstall, bundle.BadBundle, OSError):
             claimed = self.folders.claim_any()
             try:
-                await self._get_ready(asked.job, asked.env, claimed.path, fetch)
+                await self._get_ready(asked.job, asked.env, claimed.path, fetch, "")
             finally:
                 await self.folders.release(claimed)
 
-    async def _get_ready(self, job: Job, env: dict[str, str], folder: Path, fetch: Fetch) -> _Ready:
+    async def _get_ready(self, job: Job, env: dict[str, str], folder: Path, fetch: Fetch, opened: str | None) -> _Ready:
         """All that takes long, and so must not hold a place among the scripts that are starting."""
         env, script = env | {"PWD": str(folder)}, folder / job.script
         shipped, entries = await self._unpack(job, folder, fetch)
@@ -174,23 +182,23 @@ class Workshop:
         project = await asyncio.to_thread(Project, entries, job.project) if job.project else None
         # The top of a project may hold folders that are named like libraries, so it comes after those.
         env |= _searching([place for place in job.search_path if place != "."], base | env)
-        if packages := await self._installer(job.team).install(requirements, env, job.batch, project):
+        if packages := await self._installer(job.team, opened).install(requirements, env, job.batch, project):
             env |= dependencies.environment(packages, base | env)
         env |= _searching([place for place in job.search_path if place == "."], base | env)
         own = {name for path in own_path if Path(path).is_relative_to(folder) for name in _modules_in(path)}
-        enclosure = self.enclosures.of(job.team) if job.team else None
+        enclosure = self.enclosures.of(job.team, opened) if job.team else None
 
         def may_read(path: str) -> bool:
             return not enclosure or Path(os.path.realpath(path)).is_relative_to(folder) or enclosure.shows(path)
 
         libraries = await asyncio.to_thread(imports.plan, str(script), own_path, job.imports, module, may_read)
-        await self.interpreters.pick(libraries.warm, env, own, job.team)
+        await self.interpreters.pick(libraries.warm, env, own, job.team, opened)
         return _Ready(shipped, env, libraries, own)
 
-    def _installer(self, team: str) -> dependencies.Installer:
-        if team not in self._installers:
-            self._installers[team] = installer_for(team, self.enclosures, self._base_env)
-        return self._installers[team]
+    def _installer(self, team: str, opened: str | None) -> dependencies.Installer:
+        if team and (team, opened) not in self._installers:
+            self._installers[team, opened] = installer_for(team, opened, self.enclosures, self._base_env)
+        return self._installers[team, opened] if team else self._own_installer
 
     def prune(self) -> None:
         """Keep the caches within their limits. It blocks."""

@@ -44,7 +44,7 @@ class Server(NamedTuple):
     port: int
     trust: Trust | None
     options: tuple[tuple[int, int, int], ...] = ()
-    is_outward_only: bool = False
+    opened: str | None = None  # As in a `Request` that is outward only.
 
 
 @lru_cache(maxsize=1024)
@@ -75,7 +75,8 @@ def prepare(request: Request) -> tuple[Server, bytes]:
     if request.socket_options and clients.carried(request.socket_options) is None:  # A node may have privileges.
         raise ValueError("it has a socket option that only the script itself may set")
     trust = (request.trust or Trust()) if scheme == "https" else None
-    return Server(host, port, trust, request.socket_options, request.is_outward_only), head + request.body
+    opened = request.opened if request.is_outward_only else None
+    return Server(host, port, trust, request.socket_options, opened), head + request.body
 
 
 def unsendable(key: str, error: ValueError) -> Part:

@@ -146,7 +146,7 @@ async def _race(server: Server, addresses: list[Address], stagger: float) -> soc
 async def _open(server: Server, address: Address, limit: Limit) -> socket.socket:
     connection = socket.socket(address[0], socket.SOCK_STREAM)
     try:
-        if server.is_outward_only and not is_open_to_teams(address[1][0]):
+        if server.opened is not None and not is_open_to_teams(address[1][0], server.opened):
             raise PermissionError(errno.EACCES, CLOSED_TO_TEAMS)
         connection.setblocking(False)
         for option in (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), *server.options:

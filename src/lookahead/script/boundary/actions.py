@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 
+from lookahead.core.messages import BILLED
 from lookahead.script.boundary import audit
 from lookahead.script.children import programs
 from lookahead.script.files.paths import absolute
@@ -29,7 +30,7 @@ class Actions:
         self._steps, self._link, self._tools, self._writes = steps, link, tools, writes
         self._refusals, self._fence = refusals, fence
         for name in programs.LOKY:
-            when_imported(name, programs.follow_loky)
+            when_imported(name, lambda module: programs.follow_loky(module, BILLED in tools.limited))
 
     def notice(self, kind: str, paths: list[str], subject: Any) -> None:
         steps = self._steps

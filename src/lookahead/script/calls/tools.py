@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from lookahead.core.errors import likeliest, say
 from lookahead.core.marks import ANYTHING
+from lookahead.core.messages import BILLED
 from lookahead.core.quotas import marks_of
 
 TYPE_CHECKING = False
@@ -34,8 +35,8 @@ class Habits:
 
 
 class Tools:
-    def __init__(self, settings: Settings) -> None:
-        self.limited = marks_of([*settings.quotas, *settings.rates])
+    def __init__(self, settings: Settings, is_billed: bool) -> None:
+        self.limited = marks_of([*settings.quotas, *settings.rates]) | ({BILLED} if is_billed else set())
         self.slotted = marks_of(settings.quotas)  # Those of `limited` that limit the calls at once.
         self._habits: dict[object, Habits] = {}
         self._latest: tuple[str, object, Habits] = "", self, Habits()
@@ -70,7 +71,7 @@ class Tools:
         if tool.quota is None or tool.quota in self._quotas:
             return
         self._quotas.add(tool.quota)
-        unused = () if tool.quota in self.limited else sorted(self.limited - self._quotas)
+        unused = () if tool.quota in self.limited else sorted(self.limited - self._quotas - {BILLED})
         if unused and (meant := likeliest(tool.quota, unused)):
             say(
                 f"{tool.name} has quota={tool.quota!r}, which has no limit, while {meant!r} has one. "

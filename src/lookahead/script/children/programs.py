@@ -52,12 +52,16 @@ def find_run() -> _socket.socket | None:
     return None
 
 
-def follow_loky(module: Any) -> None:
-    """It starts its workers with no audit event."""
+def follow_loky(module: Any, is_billed: bool) -> None:
+    """It starts its workers with no audit event. If their calls are billed, they join the run as they start."""
     plain = module.fork_exec
 
     def fork_exec(command: Any, *args: Any, **kwargs: Any) -> Any:
         sys.audit("os.spawn", os.P_NOWAIT, sys.executable, command, None)
+        if is_billed and list(command[1:2]) == ["-m"]:
+            from lookahead.script.children.spawned import calling
+
+            command = [command[0], "-c", calling("run_module"), *command[2:]]
         return plain(command, *args, **kwargs)
 
     module.fork_exec = fork_exec

@@ -33,10 +33,7 @@ def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
         code = args[at] if at else ""
         if not (limited and any(start in code for start in _STARTS) and (listener := _offer())):
             return launch(path, args, passfds)
-        adopting = (
-            f"import sys; sys.path.append({_ROOT!a}); import {__name__}; sys.path.pop(); "
-            f"{__name__}.adopt({listener.fileno()}, {limited!a}, {routes!a}); "
-        )
+        adopting = calling("adopt", listener.fileno(), limited, routes)
         try:
             return launch(path, [*args[:at], adopting + code, *args[at + 1 :]], [*passfds, listener.fileno()])
         finally:
@@ -48,6 +45,22 @@ def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
         return prepare(name) | ({"lookahead": _Held()} if limited and marks.runtime else {})
 
     spawn.util.spawnv_passfds, spawn.get_preparation_data = spawnv_passfds, get_preparation_data
+
+
+def calling(function: str, *args: object) -> str:
+    """Return the code with which a new Python calls a function of this module."""
+    return f"import sys; sys.path.append({_ROOT!a}); import {__name__}; sys.path.pop(); {__name__}.{function}{args!a}; "
+
+
+def run_module() -> None:
+    """Join the run, and go on as `python -m` would with these arguments."""
+    import runpy
+
+    child.join()
+    transport.install()
+    sys.path[:] = (entry or os.getcwd() for entry in sys.path)
+    del sys.argv[0]
+    runpy._run_module_as_main(sys.argv[0])  # type: ignore[attr-defined]
 
 
 def adopt(listener: int, limited: set[str], routes: tuple[str, ...]) -> None:

@@ -3,6 +3,8 @@
 A plain function holds one from its start, and that stands for its requests too, unless the quota has to see each of
 them. Any other request takes its own. A generator or coroutine may be left idle at any point, so only its requests do.
 Nothing waits for long while it holds a slot that it is not using: the tools around it give theirs back.
+
+On a cluster, a model call that the gateway would not see otherwise takes a slot of no quota, by which it is billed.
 """
 
 from __future__ import annotations
@@ -11,15 +13,18 @@ import os
 from collections import deque
 from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
+from functools import partial
 from time import monotonic
 from types import SimpleNamespace
 
 from lookahead import transport
 from lookahead.core import marks
-from lookahead.core.messages import BORROWS, Call, Heard, Leave, Need
+from lookahead.core.messages import BILLED, BORROWS, Call, Heard, Leave, Need
+from lookahead.dialects import asks_model
 from lookahead.process import origin
 from lookahead.script.boundary.own_responses import OwnResponse
 from lookahead.script.calls import idle_slots
+from lookahead.transport import framing
 from lookahead.transport.answer import CLOSED, Failed
 
 TYPE_CHECKING = False
@@ -44,7 +49,7 @@ class Hold:
 
     def __init__(self, name: str, quota: str) -> None:
         self.name, self.quota, self.key = name, quota, ""
-        self.covers_requests = True  # As in `Granted`.
+        self.covers_requests, self.is_lent = True, False  # As in `Granted`.
         self.is_displaced = False  # It has given its slot back during a wait, and wants one again afterwards.
 
 
@@ -86,9 +91,18 @@ class WorkerSlots:
         around = self._around.get()
         self._requesters.update(outer.name for outer in around)
         quota = routes_quota if routes_quota and self._is_limited(routes_quota) else around[-1].quota if around else ""
+        name = around[-1].name if around else request.method
+        billed = direct
+        if self._is_limited(BILLED) and len(request.body) <= framing.MAX_UPLOAD and asks_model(request):
+            billed = partial(self._exchange, Hold(name, BILLED), request, direct, direct)
         if not quota or any(outer.key and outer.covers_requests and outer.quota == quota for outer in around):
-            return direct()
-        self._take(hold := Hold(around[-1].name if around else request.method, quota), request)
+            return billed()
+        return self._exchange(Hold(name, quota), request, direct, billed)
+
+    def _exchange(
+        self, hold: Hold, request: Request, direct: Callable[[], Exchange], if_lent: Callable[[], Exchange]
+    ) -> Exchange:
+        self._take(hold, request)
         if (line := transport.line.get()) and line.is_given_up:
             self._give_back(hold, unused=True)
             raise Failed(CLOSED)
@@ -100,7 +114,8 @@ class WorkerSlots:
                 self._give_back(hold)
 
         try:
-            return _Response(OwnResponse(_NO_RECORD, direct(), hold.key, quota, tell), lambda: self._give_back(hold))
+            response = OwnResponse(_NO_RECORD, if_lent() if hold.is_lent else direct(), hold.key, hold.quota, tell)
+            return _Response(response, lambda: self._give_back(hold))
         except BaseException:
             self._give_back(hold)
             raise
@@ -116,14 +131,14 @@ class WorkerSlots:
     def _take(self, hold: Hold, request: Request | None = None) -> None:
         if (link := self._connect()) is None:
             return
-        idle = [other for other in (*self._around.get(), *self._delegated.copy()) if other.key]
+        idle = [other for other in (*self._around.get(), *self._delegated.copy()) if other.key and hold.quota != BILLED]
         for other in idle:
             if other.quota == hold.quota:
                 self._give_back(other, unused=True)
         kind = BORROWS if hold.quota in self._lent or self._limited is None else "slot."
         hold.key, hold.is_displaced = f"{kind}{os.urandom(8).hex()}-{os.getpid()}", False
         inbox = link.inboxes[hold.key] = deque()
-        need = Need(hold.key, Call(hold.name, hold.quota, origin.line()), None, own=request)
+        need = Need(hold.key, Call(hold.name, hold.quota or None, origin.line()), None, own=request)
         link.send(need._replace(will_request=not request and hold.name in self._requesters))
         try:
             with idle_slots.wanted(hold.quota):
@@ -132,7 +147,7 @@ class WorkerSlots:
                     other.is_displaced = bool(other.key) and other.covers_requests
                     self._give_back(other, unused=not other.covers_requests)
                 link.wait(inbox.__len__)
-            hold.covers_requests = inbox[0].covers_requests
+            hold.covers_requests, hold.is_lent = inbox[0].covers_requests, inbox[0].is_lent
         except RunEnded:
             marks.runtime = None
         except BaseException:
