@@ -14,7 +14,7 @@ Linux detaches a mount from a file that another namespace renames something over
 next save. A cover on its folder stays, but no new name can be made in that folder. It was used only while the folder held nothing
 else. Now it is used for every folder that `up` or `init` made, with the other entries mounted back, less copies of the file.
 
-That leaves a folder that was there before, such as a home folder. These ways were weighed, and not built:
+That leaves a folder that was there before, such as a home folder. These ways were weighed:
 
 | Way | Why not |
 |---|---|
@@ -31,4 +31,4 @@ it had once looked for in vain. That trades a leak for wrong answers. An editor'
 No way can close this while scripts may make and read files in the folder, since a copy under a new name looks like any file of theirs. The one replacement that
 brings a new secret is a rotation, and that now stops the runners before it writes.
 
-A runner warns of such a folder, and the guide now gives the file a folder of its own.
+So the first way was taken after all: every such folder is covered, unless `trust_scripts` is set. Refusing to start there would have kept an upgraded cluster's runners down.

@@ -13,7 +13,6 @@ a list of things to see.
 | bubblewrap around each script | Not built. It starts a new program, which loses the warm interpreter: a script on `openai` is ready in 583 ms under `python`, and in 46 ms as a fork. |
 | bubblewrap around the zygote, and our own code around each fork | Not built. The inner code is needed anyway, and it builds the outer walls too. |
 | Landlock's scopes, with no namespace of process ids | Not built. They need Linux 6.12, leave `/proc` listing everything, and would cut shadows off from their agent's abstract socket. |
-| A network namespace | Not built. Scripts use databases and commands, which would need a forwarder beside each. This is the largest gap, and the docs say so. |
 | Walls around the fork alone | Dropped on paper. A zygote obeys the run's `PYTHONPATH` and `LD_PRELOAD`, so a team's `sitecustomize` would run outside. |
 | **Walls around the zygote, and narrower ones around each fork** | Chosen. A zygote that has loaded nothing of a team's serves all teams, or fifty teams would need fifty, at 0.5 to 0.7 s and 27 MB or more each. |
 
@@ -49,7 +48,17 @@ from a fault that was mended during the run: the cover over a secret inside a sh
 while the script was changing a shared folder, and the next attempt cannot see that the last one is dead. A gateway often knows that, and [now says so](what-a-node-believes.md).
 One is a command's file in `/tmp`.
 
-## Not closed
+## The network
 
-A script of no team can still read a `cluster.toml` that is replaced in a folder with other uses. Covering that folder would stop released programs from making
-files in it, and the kernel drops a file's cover when the file is replaced. Neither a team's script nor a machine whose runner has joined is exposed.
+Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| A seccomp listener that judges each `connect` | A process can have only one listener, and the shadow's sandbox needs it. Another thread can also change the address after the check. |
+| Landlock | It judges ports, and not addresses. |
+| Rules on the machine's own firewall, by user or control group | They need root, and outlive the runner. |
+| A forwarder of our own | It would have to accept a connection before it knows whether the server does. |
+| A namespace for each script | A team's `sitecustomize` runs before it is made. |
+| **A namespace around each zygote and build, with slirp4netns and nftables** | It needs no privilege. A shared zygote would share its loopback, so each team has its own. |
+
+A cluster whose gateways listen only on loopback is left open by default. Its teams are on that machine, so there is nothing to keep from them, and the tutorial's servers are there.

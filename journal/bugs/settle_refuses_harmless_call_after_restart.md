@@ -5,6 +5,6 @@
 - **Cause:** The parked script's end was not yet saved, and its runner had not yet called the gateway that `settle` reached.
   A probe of 48 restarts saw the first twice and the second once, but never both.
 - **Fix:** A call that may start early has no effect to look for, so its settlement only waits for the scripts to end.
-  A side effect's is still refused at such a moment, so a test that settles one just after a restart can fail by chance.
-- **Test:** `tests/protocol/test_settling.py`: only a call that can have an effect has to be looked at again.
+  Nor can the script that parked have made the call since, so that one is only waited for too, unless a restore parked it.
+- **Test:** `tests/protocol/test_settling.py`: only a call that can have an effect has to be looked at again, and the test after it.
 - **Cost:** Not measured. Only `settle` runs this code.
