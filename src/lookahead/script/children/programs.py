@@ -10,6 +10,7 @@ import _socket
 import os
 import sys
 
+import lookahead
 from lookahead.process import proc
 
 TYPE_CHECKING = False
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from lookahead.script.link import Link
 
 LOKY = "joblib.externals.loky.backend.fork_exec", "loky.backend.fork_exec"
+_ROOT, _SPAWNED = os.path.dirname(lookahead.__path__[0]), "lookahead.script.children.spawned"
 
 
 def _address(pid: int) -> str:
@@ -52,6 +54,11 @@ def find_run() -> _socket.socket | None:
     return None
 
 
+def calling(function: str, *args: object) -> str:
+    """Return the code with which a new Python calls a function of `spawned`."""
+    return f"import sys; sys.path.append({_ROOT!a}); import {_SPAWNED}; sys.path.pop(); {_SPAWNED}.{function}{args!a}; "
+
+
 def follow_loky(module: Any, is_billed: bool) -> None:
     """It starts its workers with no audit event. If their calls are billed, they join the run as they start."""
     plain = module.fork_exec
@@ -59,8 +66,6 @@ def follow_loky(module: Any, is_billed: bool) -> None:
     def fork_exec(command: Any, *args: Any, **kwargs: Any) -> Any:
         sys.audit("os.spawn", os.P_NOWAIT, sys.executable, command, None)
         if is_billed and list(command[1:2]) == ["-m"]:
-            from lookahead.script.children.spawned import calling
-
             command = [command[0], "-c", calling("run_module"), *command[2:]]
         return plain(command, *args, **kwargs)
 

@@ -9,10 +9,9 @@ import _socket
 import os
 import sys
 
-import lookahead
 from lookahead import transport
 from lookahead.core import marks
-from lookahead.script.children import child
+from lookahead.script.children import child, programs
 from lookahead.transport.imports import when_imported
 from lookahead.transport.routes import Routes
 
@@ -21,7 +20,6 @@ if TYPE_CHECKING:
     from typing import Any
 
 _STARTS = "from multiprocessing.spawn import", "from multiprocessing.forkserver import"
-_ROOT = os.path.dirname(lookahead.__path__[0])
 
 
 def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
@@ -33,7 +31,7 @@ def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
         code = args[at] if at else ""
         if not (limited and any(start in code for start in _STARTS) and (listener := _offer())):
             return launch(path, args, passfds)
-        adopting = calling("adopt", listener.fileno(), limited, routes)
+        adopting = programs.calling("adopt", listener.fileno(), limited, routes)
         try:
             return launch(path, [*args[:at], adopting + code, *args[at + 1 :]], [*passfds, listener.fileno()])
         finally:
@@ -45,11 +43,6 @@ def follow(spawn: Any, limited: set[str], routes: tuple[str, ...]) -> None:
         return prepare(name) | ({"lookahead": _Held()} if limited and marks.runtime else {})
 
     spawn.util.spawnv_passfds, spawn.get_preparation_data = spawnv_passfds, get_preparation_data
-
-
-def calling(function: str, *args: object) -> str:
-    """Return the code with which a new Python calls a function of this module."""
-    return f"import sys; sys.path.append({_ROOT!a}); import {__name__}; sys.path.pop(); {__name__}.{function}{args!a}; "
 
 
 def run_module() -> None:
