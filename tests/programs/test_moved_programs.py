@@ -34,6 +34,14 @@ LEAVES_A_LOG = (
     'db.execute("create table t as select 7"); os.rename("new", "rows.db"); os.rename("new-wal", "rows.db-wal"); '
     "os._exit(0)"
 )
+POOL_TOOL = """
+import concurrent.futures, lookahead
+@lookahead.tool
+def prepare():
+    add((folder := tempfile.mkdtemp()) + "/a", 1)
+    with concurrent.futures.ProcessPoolExecutor(1) as pool:
+        pool.submit(abs, 1).result()
+"""
 CASES = {  # What the script does before its move, and after.
     "a command removes what C code wrote": ('c_add("mail", 1), sh("rm mail")', 'print(glob.glob("mail"))'),
     "lines are appended beside a command": (
@@ -76,6 +84,31 @@ CASES = {  # What the script does before its move, and after.
         '    (worker := multiprocessing.get_context("fork").Process()).start(), worker.join()\n'
         '    return folder\nfolder = prepare()\nadd(folder + "/a", 2)',
         'sh("cat a; rm -r $PWD", cwd=folder)',
+    ),
+    "a tool with a pool makes a temporary folder": (
+        POOL_TOOL + '    return folder\nfolder = prepare()\nadd(folder + "/a", 2)',
+        'sh("cat a; rm -r $PWD", cwd=folder)',
+    ),
+    "C code reads what a skipped tool has written": (
+        POOL_TOOL + '    return folder\nfolder = prepare()\ntext = c_read(folder + "/a")',
+        'print(text, flush=True), sh("rm -r $PWD", cwd=folder)',
+    ),
+    "C code reads between a skipped tool's items": (
+        POOL_TOOL + '    yield folder\n    add(folder + "/a", 2)\n    yield folder\n'
+        'texts = [c_read((folder := one) + "/a") for one in prepare()]',
+        'print(texts, flush=True), sh("rm -r $PWD", cwd=folder)',
+    ),
+    "a command sums a closed database": (
+        DATABASE + 'db.close(), sh(sql("insert into t values (1)")), sh(sql("vacuum") + "; md5sum rows.db > sums")',
+        'sh("md5sum -c sums")',
+    ),
+    "a command sums a database that was open as it changed": (
+        DATABASE + 'sh(";".join([sql("insert into t values (1)")] * 3)), db.close(), sh("md5sum rows.db > sums")',
+        'sh("md5sum -c sums")',
+    ),
+    "a command overwrites a closed database with text": (
+        DATABASE + 'db.close(), sh("seq 500 > rows.db")',
+        'sh("md5sum rows.db")',
     ),
     "a command links to an open file": (
         'file = open("b", "a", buffering=1)\nprint(1, file=file), sh("ln b a"), print(2, file=file)',

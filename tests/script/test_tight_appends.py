@@ -1,6 +1,4 @@
-"""Appends that come too fast for each to have its sum saved."""
-
-import pytest
+"""However fast appends come, each has its sum saved."""
 
 from .test_order import PRELUDE, crash, env  # noqa: F401
 
@@ -13,7 +11,6 @@ crash()
 """
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="sums are saved for only a share of the time")
 def test_a_last_line_that_differs_on_replay_is_not_added_too(attempts, env, tmp_path_factory):  # noqa: F811
     out = tmp_path_factory.mktemp("shared") / "out"
     attempts.write(PRELUDE + LOOP)

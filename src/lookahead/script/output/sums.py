@@ -22,7 +22,6 @@ from lookahead.process.threads import get_ident
 from lookahead.record import facts, trail
 from lookahead.record.notes import OPERATION, PATH
 from lookahead.script.files import pids
-from lookahead.script.files.recorder import Allowance
 from lookahead.script.output.accounts import NOTHING, Account
 from lookahead.script.threads.waiting import sit_out
 
@@ -77,7 +76,6 @@ class Sums:
         self._has_ended = False  # The script has.
         # An account of blocks holds only what has left the process, so its sum is worked out when it is saved.
         self._unsaved: dict[Key, Sum | Account] = {}
-        self._time = Allowance(64, 0.01)  # For notes of the appends of a script that has no threads.
         self.is_settled = OUTPUT in past.settled and not past.settled[OUTPUT].done
         self._is_unspent = self.is_settled
         self._due: dict[Key, Account] = {}
@@ -192,19 +190,17 @@ class Sums:
         if not self.is_mixed or key in self._due:
             self._add(target, key, bytes(data))
         is_real = handle and handle.scratch < 0 and not handle.is_rebuilt
-        if appends and is_real and (self.is_mixed or self._time) and not self._is_cut_short():
+        if appends and is_real and not self._is_cut_short():
             self._save_at_once(target, key)
         elif self.is_mixed or key not in self._unsaved:
             self.leave(target)
 
     def _save_at_once(self, target: Target, blocks: Key) -> None:
         """An append cannot be taken back. Without this, a replay that appends something else would leave both."""
-        began = monotonic()
         with self._steps.journal.lock:
             keys = [key for key in self.leave(target) if type(key[2]) is int]
             self._save(keys if self.is_mixed or target.owner != self._step() else [blocks])
         self._release()
-        self._time.spend(began)
 
     def leave(self, target: Target) -> list[Key]:
         """What has been written to `target` is about to leave the process. Return the accounts that this bears on."""

@@ -24,7 +24,7 @@ from lookahead.script.files import trees
 from lookahead.script.files.earlier import is_within
 from lookahead.script.files.folder import indexes, ties
 from lookahead.script.files.folder.authorship import Authorship
-from lookahead.script.files.folder.changes import LEFT, LOST, Change
+from lookahead.script.files.folder.changes import DATABASE, LEFT, LOST, Change
 from lookahead.script.files.folder.restoring import Restorer
 from lookahead.script.files.folder.saving import Saver
 from lookahead.script.files.folder.snapshots import Snapshots
@@ -70,6 +70,7 @@ class Checkpoints:
         self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
         for key in [key for key in self._places if key[2:3] == (OUTPUT,)]:
             self.output_stops.setdefault(key[:3], []).append(key[3])
+        self._temporary = {top for note in self._notes for top in note.temporary}
         self._applied = 0
         self._is_concluded = not recorder.earlier.attempts
         self._has_old_indexes = not self._is_concluded
@@ -77,6 +78,7 @@ class Checkpoints:
         self._met: dict[Key, int] = {}  # By strand and kind of point: the epoch at the last one.
         self._counts: dict[int, dict[int, tuple[int, Counter[Key]]]] = {}  # By scope and strand: a stretch's points.
         self._in_step: dict[int, int] = {}  # By strand: whether to look for changes at its step's end.
+        self._legs: dict[int, int] = {}  # By step: how often its tool has yielded.
         self._ran: set[int] = set()  # The commands that have ended since the last checkpoint.
         self._waiters: set[str] = set()  # The threads that are waiting for the others.
         self._may_be_mapped = False  # By the C code of a tool that replay skips.
@@ -134,6 +136,10 @@ class Checkpoints:
                     recorder.add(notes.CHECKPOINT, key, False, (), False, (), (), ())
                 self._met[series] = self._epoch
                 recorder.hand_over()
+
+    def is_private(self, path: str) -> bool:
+        """Tell whether a path is in a private place, or in one that replay has yet to get from a checkpoint."""
+        return self._zones.is_own(path) or (self._applied < len(self._notes) and is_within(path, self._temporary))
 
     def use(self, *paths: str, changes: bool = False) -> None:
         """The script is about to look at these private paths, or it `changes` them."""
@@ -202,8 +208,18 @@ class Checkpoints:
     def end_tool(self, step: int, is_skipped: bool) -> None:
         self._counts.pop(step, None)
         self._may_be_mapped |= is_skipped
+        if is_skipped:  # Replay will not come to the points inside it.
+            self._met.clear()
         if changed := self._authorship.end_tool(step, is_skipped):
             self._authorship.doubt([*changed, *trees.scan(changed)])
+
+    def return_from_tool(self, step: int, has_strayed: bool, is_over: bool) -> None:
+        """Pass the point at which the script gets a tool's result. Replay may skip all the points inside the tool."""
+        leg = self._legs.pop(step, 0)
+        if not is_over:
+            self._legs[step] = leg + 1
+        if (key := (step, 0, "tool", leg)) in self._places or has_strayed:
+            self.pass_named_point(NEVER, key, (self._recorder.key()[notes.STRAND], "tool"))
 
     def saved_during(self, command: int) -> Iterator[Change]:
         """Yield the changes that earlier attempts saved while this command was running."""
@@ -321,6 +337,7 @@ class Checkpoints:
                 self._epoch += note.has_saved
                 for top in note.temporary:
                     self._zones.adopt(top)
+                self._saver.inexact.update(one.path for one in its_changes if one.how == DATABASE)
                 restorer.hold_to(its_changes, bool(note.running), is_exact)
                 if note.ties:
                     ties.follow(recorder, self._handles, note.ties, is_exact, restorer.waiting)

@@ -197,7 +197,7 @@ class Restorer:
         if change.how == LINK:
             return found.st_ino == _inode(self._recorder.full(change.detail))
         with suppress(OSError):
-            pieces = content_of(change.path, found, change.how == DATABASE)
+            pieces = content_of(change.path, found, change.how == DATABASE, self._handles)
             return tuple(map(digest_of, pieces)) == tuple(change.detail)
         return False
 
@@ -224,11 +224,8 @@ class Restorer:
                 with raw.permit:
                     posix.link(self._recorder.full(change.detail), path, follow_symlinks=False)
             elif how == DATABASE:
-                from lookahead.script.files.databases import images
-
-                with raw.permit:
-                    images.load(path, b"".join(map(read, change.detail)))
-                    posix.chmod(path, stat.S_IMODE(change.mode))
+                with room.needed(self._recorder), raw.permit:
+                    self._load(path, change.mode, b"".join(map(read, change.detail)))
             elif how in (IN_PLACE, NEW):
                 with room.needed(self._recorder), raw.permit:
                     raw.make(path, change.mode | 0o700 * stat.S_ISDIR(change.mode), map(read, change.detail))
@@ -238,6 +235,18 @@ class Restorer:
             self._recorder.refuse(f"go on without {self._recorder.short(path)}, since {error}")
         if how in (LOST, MIXED):
             self._doubts[path] = _NOT_SAVED if how == LOST else _SHARED
+
+    def _load(self, path: str, mode: int, image: bytes) -> None:
+        """Give a database its very bytes, if the script had closed it. SQLite would write other counters there."""
+        from lookahead.script.files.databases import images
+
+        if image != images.without_counters(image) and _inode(path) not in OpenFiles(self._handles).all:
+            for ending in COMPANIONS:
+                raw.remove(path + ending)
+            raw.make(path, mode, [image])
+        else:
+            images.load(path, image)
+            posix.chmod(path, stat.S_IMODE(mode))
 
     def _set_time(self, change: Change) -> bool:
         with suppress(OSError), raw.permit:

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from lookahead.workspace.chunks import Chunks
 
 COMPANIONS = "-wal", "-shm", "-journal"
+_MAGIC = b"SQLite format 3\0"
 _LARGEST_DATABASE = 256 << 20  # Of those that the script has open, since they are copied in memory.
 
 
@@ -39,13 +40,15 @@ class OpenFiles:
                         self.by_c.add(found.st_ino)
 
 
-def content_of(path: str, found: os.stat_result, is_image: bool) -> Iterable[bytes]:
+def content_of(path: str, found: os.stat_result, is_image: bool, handles: Handles) -> Iterable[bytes]:
     """Return a path's content in the pieces in which it is saved."""
     if not is_image:
         return with_fine_tail(trees.content(path, found))
     from lookahead.script.files.databases import images
 
-    data = images.without_counters(images.dump(path))
+    data = images.dump(path)
+    if found.st_ino in OpenFiles(handles).all:
+        data = images.without_counters(data)
     return with_fine_tail(data[at : at + raw.CHUNK] for at in range(0, len(data), raw.CHUNK))
 
 
@@ -55,6 +58,7 @@ class Saver:
         self.databases: set[str] = set()  # Those to which the script has connected.
         self._survey: Survey = {}
         self._held: set[str] = set()  # These were left out since C code had them open.
+        self.inexact: set[str] = set()  # The databases that were saved while the script had them open.
         self._mapped: set[str] = set()  # These were saved while a command may have had them mapped for writing.
 
     def describe(self, had_commands: bool, is_at_rest: bool) -> list[Change]:
@@ -112,11 +116,12 @@ class Saver:
     def _look_again(self, is_at_rest: bool) -> None:
         """Save again the files that were being written, and no longer are. A write to a memory map may not show."""
         closed = {path for path in self._mapped if is_at_rest or not mappings.may_exist(path)}
-        if self._held:
-            held = OpenFiles(self._handles).by_c
-            closed |= {path for path in self._held if sum(raw.stamp(raw.status(path))[:1]) not in held}
-        self._mapped -= closed
-        self._held -= closed
+        if self._held or self.inexact:
+            opened = OpenFiles(self._handles)
+            for paths, held in (self._held, opened.by_c), (self.inexact, opened.all):
+                closed |= {path for path in paths if sum(raw.stamp(raw.status(path))[:1]) not in held}
+        for paths in self._mapped, self._held, self.inexact:
+            paths -= closed
         self._authorship.doubt(closed)
 
     def _fold_databases(self, survey: Survey, opened: OpenFiles) -> set[str]:
@@ -127,7 +132,10 @@ class Saver:
             is_unproved = any(not survey[one][2] for one in family[:2] if one in survey)
             old, new = survey[path][:2] if path in survey else (self._authorship.stamp(path),) * 2
             is_same = old and new and old.inode == new.inode and stat.S_ISREG(new.mode) and new.size
-            if is_unproved and new and is_same and (new.size <= _LARGEST_DATABASE or new.inode in opened.all):
+            if is_unproved and new and is_same and new.inode in opened.all:
+                images.add(path)
+                self.inexact.add(path)
+            elif is_unproved and new and is_same and new.size <= _LARGEST_DATABASE and _is_database(path):
                 images.add(path)
             elif is_unproved:
                 for one in family:
@@ -151,7 +159,7 @@ class Saver:
                 raise PermissionError  # Nothing can be said of what is in it.
             if found.st_size > (min(self._chunks.room, _LARGEST_DATABASE) if how == DATABASE else self._chunks.room):
                 raise OSError
-            digests = self._chunks.add(content_of(path, found, how == DATABASE))
+            digests = self._chunks.add(content_of(path, found, how == DATABASE, self._handles))
             return Change(how, path, found.st_mode, found.st_mtime_ns, digests)
         except (FileNotFoundError, NotADirectoryError):
             return Change(GONE, path)
@@ -159,3 +167,10 @@ class Saver:
             raise
         except OSError:
             return Change(LOST, path)
+
+
+def _is_database(path: str) -> bool:
+    """Ask only of a file that this process does not have open, since closing it frees SQLite's locks."""
+    with suppress(OSError):
+        return b"".join(raw.read_file(path, 0, len(_MAGIC))) == _MAGIC
+    return False
