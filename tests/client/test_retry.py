@@ -485,12 +485,13 @@ def test_new_files_are_free_once_the_earlier_ones_have_been_written_again(place)
     assert place.retry(work.replace("NAMES", "abc")).code == 0 and (place.folder / "outc").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record has no note of what C code opens")
-def test_a_retry_does_not_add_again_what_c_code_has_appended(place):
+@pytest.mark.parametrize("first", ["", "ask('a'), post('b')\n"])
+def test_a_retry_does_not_add_again_what_c_code_has_appended(place, first):
     work = 'import ctypes\nc = ctypes.CDLL(None)\nc.write(c.open(f"{FOLDER}/out".encode(), 0o2101, 0o600), b"x", 1)'
-    place.fail_after(work)
-    place.retry(work)
+    place.fail_after(first + work)
+    assert "C code that would write to" in place.retry(first + work).stderr
     assert (place.folder / "out").read_text() == "x"
+    assert place.settle("--not-done").code == 0 and (place.folder / "out").read_text() == "xx"
 
 
 def test_the_retry_of_a_deleted_run_does_not_answer_for_a_new_one_with_its_id(place):

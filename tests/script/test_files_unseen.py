@@ -202,7 +202,9 @@ libc.close(libc.syscall(437, -100, b"out", how, 24)), Path("out").open("a").writ
 """,
     "then edited by a command": 'save("out", "draft"), call(0), os.system("sed -i s/draft/final/ out"), call(1)',
     "then renamed": 'save("part", "text"), os.replace("part", "out"), call(0), call(1)',
-    "renamed by C code": 'save("part", "a"), libc.rename(b"part", b"out"), os.system("echo b >> out"), call(1)',
+    "renamed by C code": """
+save(part := f"/tmp/part-{os.getpid()}", "a"), libc.rename(part.encode(), b"out"), os.system("echo b >> out"), call(1)
+""",
     "removed, then written": 'libc.unlink(b"out"), call(0), Path("out").write_text("text"), call(1)',
     "in a loop": 'for n in range(3):\n    save("out", str(n)), call(n)',
     "just before the crash": 'save("out", "old"), call(0), save("out", "new"), crash(1)',

@@ -108,6 +108,8 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         tuple({*before.edited, *edited}),
         tuple({*before.removed, *removed}),
         tuple({*before.filled, *filled}),
+        before.since or earlier.began(),
+        max(before.steps, len(earlier.steps)),
     )
     entries = [
         earlier.start._replace(version=trail.VERSION),
@@ -176,6 +178,9 @@ class _Earlier:
                     self._commands.setdefault(note.number, self._looks)
                 if note.kind == notes.BEGUN or (note.kind in (notes.SEEN, notes.MADE) and not note.errno):
                     self._uses.append(note)
+
+    def began(self) -> int:
+        return sum(note.time for note in self._notes[notes.ATTEMPT][:1])
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""

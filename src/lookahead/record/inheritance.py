@@ -35,6 +35,8 @@ class Heading(NamedTuple):
     edited: tuple[str, ...]  # Those of them that they had read first.
     removed: tuple[str, ...]
     filled: tuple[str, ...] = ()  # Those that are known to have got data, unlike a lock file that was left open.
+    since: int = 0  # When the first of those runs began, by the clock that stamps files.
+    steps: int = 0  # The most that any of them made.
 
 
 class Item(NamedTuple):

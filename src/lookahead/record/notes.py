@@ -30,6 +30,7 @@ KILLED = _kind(60, "pid time")  # A runner has seen its script die, after passin
 LIVES = _kind(61)  # Never stored: its script is still running, and this replay is only a tryout on another runner.
 STEP = _kind(6, "time begins")  # A step begins or ends.
 TIME = _kind(24, "key time")  # When the main thread was there.
+WAKE = _kind(91, "key time")  # When a thread ended a wait, or the main thread started another: see `files.progress`.
 
 # What the script has learnt.
 SEEN = _kind(1, "key errno value", repeats=0)  # It looked so many more times in a row, and saw the same.
@@ -69,7 +70,8 @@ ASIDE = _kind(31)  # The next note is another thread's, and so no part of the ma
 STOPS_WITH = _kind(44, "handle path inode size time *checksums")  # A stop has left it so, or made a thread close it.
 STOPPED = _kind(16, "by_signal")  # The attempt has failed.
 DEALT = _kind(32, "attempt is_forgotten")  # Its clean-up is forgotten, or else is replayed.
-WITHDRAWN = _kind(41)  # Never stored: what follows came after the start of a stream that is to be asked again.
+# Never stored: what follows came after the start of a stream that is to be asked again. Its reader wrote to `handles`.
+WITHDRAWN = _kind(41, "*handles")
 COPY = _kind(37, "path old_inode new_inode")  # A file that a clean-up had removed has been brought back as a copy.
 
 # SQLite.

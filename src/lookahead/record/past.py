@@ -184,7 +184,7 @@ class Past:
                     self.taken_back.append([one for one in after if type(one) is Input and id(one) not in left])
                     is_stream = type(kept[place - 1]) is Step and kept[place - 1].key == entry.key and not entry.done
                     if is_stream and any(type(one) is trail.Files for one in kept[:place]):  # Format 1 has none.
-                        kept.insert(place, trail.Files([notes.WITHDRAWN()]))
+                        kept.insert(place, trail.Files([notes.WITHDRAWN(*_written_by_main(after))]))
                     places = {key: at for key, at in places.items() if at <= place}
                 last = self.doubted = entry if entry.done else None
                 if entry.done:
@@ -435,6 +435,12 @@ def _cut(entries: list[Any], places: list[tuple[int, int]], keeps_files: bool = 
         entries[place:] = _unaffected(entries[:place], entries[place:], "", strand)
     has_others = keeps_files or any(type(one) in (Step, End) for one in entries[start:])
     entries[start:] = contents + [one for one in entries[start:] if has_others or type(one) is not trail.Files]
+
+
+def _written_by_main(entries: list[Any]) -> set[int]:
+    """Return the handles of which these entries have a sum of the main thread's writes."""
+    rows = (row for entry in entries if facts.SUMS.is_in(entry) for row in entry.value[1])
+    return {target for target, _, writer, size, *_ in rows if size and (writer == 0 or type(writer) is str)}
 
 
 def _unaffected(before: list[Any], after: list[Any], key: str, own: int = 0) -> list[Any]:

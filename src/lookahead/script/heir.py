@@ -39,7 +39,7 @@ _ALL = "To let it make such side effects without asking, use `lookahead retry --
 class Heir:
     def __init__(self, steps: Steps) -> None:
         self._steps, self._heading = steps, Heading(*steps.facts.first(facts.RETRY_HEADING))
-        self.keys = frozenset(self._heading.keys)
+        self.keys, self.since = frozenset(self._heading.keys), self._heading.since
         self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
         # Those that this retry has yet to come to. A new name beside one may be that file again, as with a time in it.
@@ -69,6 +69,11 @@ class Heir:
         It would ask lookups afresh and build prompts on that, or guess a model call in the wrong era of its server.
         """
         return self._agrees and (self._has_eras or (self._lookups > 0 and not self._has_acted))
+
+    @property
+    def is_past_earlier_runs(self) -> bool:
+        """Whether the retry has made more steps than they did, and has come to all their side effects."""
+        return self._steps.count > self._heading.steps and not self._owed
 
     def call_id(self, number: int) -> str | None:
         """The id that the earlier run gave this call of a side-effect tool."""

@@ -7,6 +7,7 @@ from time import monotonic
 from lookahead.core.messages import Need, Wrote
 from lookahead.process.threads import are_green, get_ident
 from lookahead.script import inputs
+from lookahead.script.files import raw
 from lookahead.script.threads.summons import Summons
 from lookahead.transport import stack
 
@@ -125,7 +126,7 @@ class Liaison:
             self.shadowed = True
             self.before_fork()
             self._journal.flush()  # Whether the script is in a call is on record before any early lookup is.
-            with self.steps.quiet:
+            with self.steps.quiet, raw.permit:  # The fence's tracer may still be with this thread.
                 from lookahead.shadow.processes import fork
 
                 fork.snapshot(address, self.scene(key)._replace(group=group))

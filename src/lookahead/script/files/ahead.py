@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from lookahead.script.files.recorder import Recorder
 
 _OF_CONTENT = "open", "truncate", "rename"
+_LONGEST_CHANGE = 100_000_000  # Nanoseconds from its note. One that took longer costs at worst a park.
 
 
 class Ahead:
@@ -31,10 +32,19 @@ class Ahead:
         self._stamps = set(earlier.closed.values())
         self.folders: set[str] = set()  # Those in which the script has changed something.
         self.made_folders: set[str] = set()
+        folders: dict[int, str] = {}  # By the id of an answer.
+        self._last_removals: dict[str, int] = {}  # By folder: when the script last began to remove something there.
+        self.changed = {
+            os.path.join(real(folder), name)
+            for path in earlier.changed
+            if type(path) is str
+            for folder, name in [os.path.split(recorder.full(path))]
+        }
         for key, answer in earlier.changes:
             if answer.errno == 0 and key[PATH] and key[OPERATION] != "sql":
                 folder, name = os.path.split(recorder.full(key[PATH + (key[OPERATION] == "rename")]))
                 self.folders.add(folder := real(folder))
+                folders[id(answer)] = folder
                 if key[OPERATION] == "mkdir":
                     self.made_folders.add(os.path.join(folder, name))
                 if key[OPERATION] in _OF_CONTENT and (key[OPERATION] != "open" or answer.value):
@@ -49,14 +59,20 @@ class Ahead:
                 folder, name = os.path.split(recorder.full(key[PATH]))
                 place = len(self._places) + len(self._removals)
                 self._removing[id(answer)] = self._removals.setdefault(os.path.join(real(folder), name), place)
-        self._counts = memoryview(mmap.mmap(-1, 8 * (len(self._places) + len(self._removals) + 1))).cast("q")
-        for place in *self._changes.values(), *self._closes.values(), *self._removing.values():
+                self._last_removals[real(folder)] = answer.time
+        self._folders: dict[str, int] = {}  # By folder: where its count of changes is.
+        self._filling: dict[int, int] = {}  # The same, by the id of an answer.
+        first = len(self._places) + len(self._removals)
+        for answer_id, folder in folders.items():
+            self._filling[answer_id] = self._folders.setdefault(folder, first + len(self._folders))
+        self._counts = memoryview(mmap.mmap(-1, 8 * (first + len(self._folders) + 1))).cast("q")
+        for place in *self._changes.values(), *self._closes.values(), *self._removing.values(), *self._filling.values():
             self._counts[place] += 1
         self._totals = self._counts.tolist()
 
     def take(self, answer: Answer) -> None:
         """Replay has come to this change."""
-        for places in self._changes, self._removing:
+        for places in self._changes, self._removing, self._filling:
             if (place := places.pop(id(answer), None)) is not None:
                 self._counts[place] -= 1
 
@@ -66,6 +82,18 @@ class Ahead:
 
     def has(self, path: str) -> bool:
         return path in self._places and self._counts[self._places[path]] > 0
+
+    def has_in(self, folder: str) -> bool:
+        """Return whether replay has yet to come to one of the script's changes in this folder."""
+        return folder in self._folders and self._counts[self._folders[folder]] > 0
+
+    def has_removed_from(self, folder: str, time: int) -> bool:
+        """Return whether the script's last removal in this folder was made at that time."""
+        return 0 <= time - self._last_removals.get(folder, 0) < _LONGEST_CHANGE
+
+    def is_to_go(self, path: str) -> bool:
+        """Return whether replay has yet to come to the removal of this path, or of a folder above it."""
+        return self._is_to_go(path) or (path != "/" and self.is_to_go(os.path.dirname(path)))
 
     def is_missing(self, path: str) -> bool:
         """Return whether a file, or a folder above it, is gone though the script has not come to removing it yet."""

@@ -6,8 +6,13 @@ import fcntl
 import posix
 from _signal import SIGURG
 from contextlib import suppress
+from itertools import zip_longest
 
 from lookahead.script.files import raw
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable
 
 _MAP_FIXED = 0x10
 
@@ -33,6 +38,15 @@ def may_exist(path: str) -> bool:
     except (AttributeError, OSError):  # It is not Linux, or the disk has no leases.
         return True
     return False
+
+
+def lies_between(real: Iterable[bytes], early: Iterable[bytes], late: Iterable[bytes]) -> bool:
+    """Tell whether each byte of a file is as one of two other versions has it. All come in pieces of one size."""
+    for piece, *others in zip_longest(real, early, late, fillvalue=b""):
+        places = () if piece in others else zip_longest(piece, *(other[: len(piece)] for other in others))
+        if any(byte not in choices for byte, *choices in places):
+            return False
+    return True
 
 
 def move(old: int, new: int) -> None:

@@ -42,6 +42,7 @@ class Trimmer:
         attempts = [note for note in saved if note.kind == notes.ATTEMPT]
         self._ends = [*(note.previous_end for note in attempts[1:]), ended]
         self._last_old = max((at for at, note in enumerate(attempts) if older.is_in_format_2(note)), default=-1)
+        self._older: list[Note] = []  # Those of the attempts so far.
         self.undecided: list[tuple[int, Undo | None]] = []  # By attempt. With None, the clean-up is replayed.
         self.closed: dict[int, tuple[int, ...]] = {}  # By handle: the stamp and the rest of a clean-up's `CLOSED`.
 
@@ -49,8 +50,9 @@ class Trimmer:
         self._attempt += 1
         saved = self._without_stopped_closes(saved)
         if self._attempt > self._last_old:
-            saved = withdrawn.as_clean_up(saved, self._root, self._is_fresh)
+            saved = withdrawn.as_clean_up(self._older, saved, self._root, self._is_fresh)
         saved = _without_failure(self._without_marker(self._without_clean_up(_without_last_exits(saved))))
+        self._older += saved
         last = _last_index(saved, *_ACTS)
         return saved[: last + 1] + [note for note in saved[last + 1 :] if note.kind != notes.SEEN]
 

@@ -5,8 +5,10 @@ from __future__ import annotations
 import _socket
 import os
 import posix
+from _thread import get_native_id
 from _weakrefset import WeakSet
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 
 from lookahead.core.identity import digest
@@ -26,6 +28,8 @@ if TYPE_CHECKING:
 
     from lookahead.script.boundary.fence.guard import Guard
     from lookahead.script.boundary.strays import Strays
+    from lookahead.script.files.foreign import Foreign
+    from lookahead.script.heir import Heir
     from lookahead.script.ordering.writes import Writes
     from lookahead.script.replay.steps import Steps
     from lookahead.script.replay.tool_call import ToolCall
@@ -71,6 +75,7 @@ class Fence:
         self.behind: WeakSet[Any] = WeakSet()  # Sessions of drivers that replay has left work for.
         self.waiting: dict[int, Callable[[], None]] = {}  # By thread: what to do first if its step turns out to be new.
         self._guard: Guard | None = None
+        self._heir: Heir | None = None
         self._sockets = Sockets()
         self.know = self._sockets.know
         self._kept = Kept(self._sending_on_kept, lambda: steps.scope.get().body)
@@ -79,7 +84,7 @@ class Fence:
         self._noted: set[str] = set()
         self._looked = monotonic()
 
-    def begin(self, watch_foreign: Callable[[], Callable[[str, int, bool], str | None]]) -> None:
+    def begin(self, watch_foreign: Callable[[], Foreign], heir: Heir | None) -> None:
         """Call this while the process has one thread, and before forks are followed."""
         steps = self._steps
         if not steps.is_resuming:
@@ -89,11 +94,13 @@ class Fence:
             self._park_unless_settled("accepted a connection, whose requests replay cannot give it again", line)
         allowed = {key for key, settled in steps.settled.items() if key.startswith(_NATIVE) and not settled.done}
         with steps.unrecorded:
-            objection = watch_foreign()
+            foreign = watch_foreign()
+        self._heir = heir
+        for_retry = partial(foreign.objection_to_retry, heir.since) if heir and heir.since else None
 
         def on_open(path: str, flags: int) -> None:
             with steps.quiet:
-                action = objection(path, flags, get_ident() == steps.main_thread)
+                action = foreign.objection(path, flags, get_native_id())
             if action and _key(action) not in allowed:
                 self._trapped(action)
 
@@ -101,7 +108,7 @@ class Fence:
             with steps.unrecorded:
                 from lookahead.script.boundary.fence.guard import Guard
 
-                self._guard = Guard(lambda action: _key(action) in allowed, self._trapped, objection)
+                self._guard = Guard(lambda action: _key(action) in allowed, self._trapped, foreign.objection, for_retry)
         except (ImportError, OSError) as error:
             if line := self._steps.facts.first(facts.SENT_NATIVELY):
                 self._park_unless_settled(f"sent from C code, which replay cannot watch for here ({error})", line)
@@ -198,9 +205,9 @@ class Fence:
     def _catch_up(self) -> None:
         if self._guard:
             with self._steps.unrecorded:
-                self._guard.await_quiet()
-                self.is_up = False
                 self._guard.lift()
+            self._free_thread()
+            self._steps.listeners.sending.append(self._free_thread)
         if self.behind:
             import gc
 
@@ -212,9 +219,15 @@ class Fence:
         if prepare := self.waiting.get(get_ident()):
             prepare()
 
+    def _free_thread(self) -> None:
+        if self.is_up and self._guard and self._guard.free(bool(self._heir and self._heir.is_past_earlier_runs)):
+            self.is_up = False
+            self._guard.close()
+
     def _trapped(self, action: str) -> NoReturn:
+        when = "in an earlier run" if self._heir else "before the crash"
         self._steps.park(
-            f"replay has come to C code that would {action}, and may have done so before the crash. If that is "
+            f"replay has come to C code that would {action}, and may have done so {when}. If that is "
             "harmless, settle it as not done. Otherwise start afresh, and do it through a library that lookahead "
             "records, or in a subprocess.",
             origin.line(),

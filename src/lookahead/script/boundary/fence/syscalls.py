@@ -75,7 +75,7 @@ class Process:
     """The traced process, as seen through /proc."""
 
     def __init__(self, pid: int, on_open: Callable[..., str | None]) -> None:
-        """`on_open` hears each open's path and flags, and whether it is the main thread's. It gives any objection.
+        """`on_open` hears each open's path and flags, and its thread's id. It gives any objection.
 
         A removal or a rename is told as an open with `O_TRUNC`, and a rename's source follows. A new folder is
         told as one with `O_CREAT | O_DIRECTORY`.
@@ -153,7 +153,7 @@ class Process:
         return args[0] if name == "clone" else 0
 
     def _open(self, thread: int, folder: int, pointer: int, flags: int, source: str = "") -> Action | None:
-        words = self._on_open(self._path(folder, pointer), flags, thread == self.pid, source)
+        words = self._on_open(self._path(folder, pointer), flags, thread, source)
         return (FILE, words) if words else None
 
     def _map(self, fd: int) -> Action | None:

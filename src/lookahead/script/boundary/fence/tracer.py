@@ -15,6 +15,7 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.script.boundary.fence import syscalls, verbs
+from lookahead.script.files.raw import OURS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -56,11 +57,19 @@ def _next_stop() -> tuple[int, int]:
 
 class Tracer:
     def __init__(
-        self, pid: int, forbids: Callable[[str], bool], on_open: Callable[[str, int, bool], str | None]
+        self,
+        pid: int,
+        forbids: Callable[[str], bool],
+        on_open: Callable[[str, int, int, str], str | None],
+        on_retrys_open: Callable[[str, int], str | None] | None,
     ) -> None:
-        """Raises OSError if the process cannot be traced. `forbids` hears of each action that is not accounted for."""
+        """Raises OSError if the process cannot be traced. `forbids` hears of each action that is not accounted for.
+
+        In a retry, `on_retrys_open` judges the files of the threads that have caught up.
+        """
+        self._on_open, self._on_retrys_open = on_open, on_retrys_open
         self._pid, self._forbids, self._machine = pid, forbids, os.uname().machine
-        self._names, self._process = syscalls.names(self._machine), syscalls.Process(pid, on_open)
+        self._names, self._process = syscalls.names(self._machine), syscalls.Process(pid, self._opening)
         self._call = ctypes.create_string_buffer(_CALL.size)
         self._threads = {int(name) for name in os.listdir(f"/proc/{pid}/task")}
         self._passes: set[tuple[int, int]] = set()  # A thread, and a kind of action.
@@ -68,6 +77,8 @@ class Tracer:
         self._cloning: set[int] = set()  # Each has spent a pass on `clone3`, and needs it again if that is refused.
         self._doomed: set[int] = set()  # To be trapped as soon as they have left the allocator.
         self._is_lifted = False
+        self._stragglers: set[int] = set()
+        self._free: set[int] = set()  # A thread that starts after the lift counts as a straggler while any is left.
         for thread in self._threads:
             _ptrace(_SEIZE, thread, 0, _MARK_CALLS)
         for thread in self._threads:
@@ -91,10 +102,34 @@ class Tracer:
                     self._stopped(thread, os.WSTOPSIG(status), status >> 16)
             else:
                 self._threads.discard(thread)
+                self._end_straggler(thread)
+
+    def _has_caught_up(self, thread: int) -> bool:
+        return self._is_lifted and (thread in self._free or not self._stragglers)
+
+    def _may_go(self, thread: int) -> bool:
+        return self._has_caught_up(thread) and not self._on_retrys_open
+
+    def _end_straggler(self, thread: int) -> None:
+        if thread in self._stragglers:
+            self._stragglers.remove(thread)
+            self._fetch_others(thread)
+
+    def _fetch_others(self, thread: int) -> None:
+        """A thread can be let go only while it is stopped."""
+        for other in filter(self._may_go, self._threads - {thread}):
+            with suppress(ProcessLookupError):
+                _ptrace(_INTERRUPT, other)
+
+    def _opening(self, path: str, flags: int, thread: int, source: str) -> str | None:
+        flags |= OURS * bool(self._permits[thread] and flags != os.O_CREAT | os.O_DIRECTORY)
+        if self._on_retrys_open and (words := self._on_retrys_open(path, flags)):
+            return words
+        return None if self._has_caught_up(thread) else self._on_open(path, flags, thread, source)
 
     def _stopped(self, thread: int, number: int, event: int) -> None:
         self._threads.add(thread)
-        if number == _AT_CALL and not self._is_lifted:
+        if number == _AT_CALL and not self._may_go(thread):
             _ptrace(_GET_CALL, thread, _CALL.size, self._call)
             stage, call, *args = _CALL.unpack(self._call)
             if stage == _ENTRY:
@@ -104,7 +139,8 @@ class Tracer:
                 if call >> 63:
                     self._passes.add((thread, verbs.PROCESS))
         delivered = 0 if event or number == _AT_CALL else number
-        if self._is_lifted:
+        if self._may_go(thread):
+            self._threads.discard(thread)
             _ptrace(_DETACH, thread, 0, delivered)
         elif event == _EVENT_STOP and number != signal.SIGTRAP:  # The process has been paused.
             _ptrace(_LISTEN, thread)
@@ -117,10 +153,10 @@ class Tracer:
                 self._trap(thread)
         elif (name := self._names.get(call)) == "getsid":
             self._hear(thread, (args[0] & 0xFFFFFFFF) - verbs.BASE)
+        elif self._has_caught_up(thread) and not (name or "").startswith("open"):
+            pass
         elif name == "io_uring_setup":  # Its sends could not be seen. Libraries fall back on ordinary calls.
             self._cancel(thread)
-        elif name and self._permits[thread] and name.startswith(("open", "unlink", "rename", "truncate")):
-            pass  # The runtime accounts for this file.
         elif name and (action := self._process.action(name, args, (thread, verbs.SOCKET) in self._passes, thread)):
             kind, words = action
             if (thread, kind) in self._passes:
@@ -142,10 +178,16 @@ class Tracer:
         elif verb in (verbs.ENTER_ALL, verbs.LEAVE_ALL):
             self._permits[0] += 1 if verb == verbs.ENTER_ALL else -1
         elif verb == verbs.LIFT:
-            self._is_lifted = True
-            for other in self._threads - {thread}:
-                with suppress(ProcessLookupError):
-                    _ptrace(_INTERRUPT, other)
+            self._is_lifted, self._free = True, self._threads - self._stragglers
+            self._fetch_others(thread)
+        elif verb == verbs.FREE:
+            self._end_straggler(thread)
+            self._free.add(thread)
+        elif verb == verbs.RETRIED:
+            self._on_retrys_open = None
+            self._fetch_others(thread)
+        elif verb - verbs.STRAGGLES in self._threads:
+            self._stragglers.add(verb - verbs.STRAGGLES)
 
     def _trap(self, thread: int) -> None:
         self._cancel(thread)

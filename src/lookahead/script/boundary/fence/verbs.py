@@ -11,7 +11,13 @@ ENTER, LEAVE = 3, 4
 ENTER_ALL, LEAVE_ALL = 5, 6
 """The same for what any thread sends, for a library that sends from threads of its own."""
 LIFT = 7
-"""Replay has caught up: let go of the process."""
+"""Replay has caught up: let go of all threads but the stragglers."""
+FREE = 9
+"""This straggler has caught up too."""
+RETRIED = 10
+"""A retry has got further than the run that it follows."""
+STRAGGLES = 16
+"""Add a thread's id to this: it may still be doing what an earlier attempt did, after replay has caught up."""
 
 BASE = 0x7E4CE000  # Process ids end at 2 ** 22.
 
