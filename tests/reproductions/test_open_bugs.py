@@ -12,13 +12,20 @@ from pathlib import Path
 import pytest
 
 BY_CHANCE = {
-    "busy_thread_outlasts_tracer",
     "closed_connections_old_session_keeps_its_lock",
     "cut_off_script_keeps_using_database",
     "handled_signal_voids_finished_commands",
     "stall_locks_shared_sqlite_database",
 }
 FIXED = {
+    "busy_thread_outlasts_tracer",
+    "c_listing_on_thread_sees_later_files",
+    "c_outbox_delivered_twice",
+    "c_read_sees_replaced_file",
+    "closed_database_has_other_bytes_after_move",
+    "mapped_write_not_compared",
+    "moved_tool_temp_folder_loses_line",
+    "settled_stream_splices_two_answers_in_file",
     "c_link_delivers_again",
     "redone_transaction_has_another_now",
     "resume_repeats_insert_through_database_in_tmp",
