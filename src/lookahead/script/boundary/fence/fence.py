@@ -24,15 +24,21 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
     from types import FrameType
-    from typing import Any, NoReturn
+    from typing import Any, NoReturn, Protocol
 
     from lookahead.script.boundary.fence.guard import Guard
     from lookahead.script.boundary.strays import Strays
-    from lookahead.script.files.foreign import Foreign
     from lookahead.script.heir import Heir
     from lookahead.script.ordering.writes import Writes
     from lookahead.script.replay.steps import Steps
     from lookahead.script.replay.tool_call import ToolCall
+
+    class Foreign(Protocol):
+        """What judges C code's use of files, in `files.foreign`."""
+
+        def objection(self, path: str, flags: int, thread: int, source: str = "") -> str | None: ...
+        def objection_to_retry(self, since: int, path: str, flags: int) -> str | None: ...
+
 
 EVENTS = {
     **dict.fromkeys(("socket.connect", "socket.sendto", "socket.sendmsg"), verbs.SOCKET),
