@@ -900,7 +900,8 @@ def test_c_code_may_list_folders_above_the_run_whoever_changes_them(attempts, tm
 def test_a_file_of_c_codes_that_was_taken_away_is_not_left_again(attempts):
     crashed(attempts, 'c_save("order", "text"), call(0), call(1), call(2)')
     (attempts.cwd / "order").unlink()
-    attempts.finish()
+    assert "others may be watching" in attempts.park() and not os.listdir(attempts.cwd)
+    assert attempts.settle("--not-done").code == 0
     assert not os.listdir(attempts.cwd)
 
 
