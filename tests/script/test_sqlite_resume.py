@@ -412,7 +412,7 @@ def test_state_of_a_connection_that_cannot_be_restored_parks(attempts, words):
     steps = f"db.executescript({LOST_STATE[words]!r})" if "temp" in LOST_STATE[words] else LOST_STATE[words]
     attempts.write(f"{HEAD}{steps}, pause(), crash(), db.execute('select changes()')")
     attempts.crash()
-    assert words in attempts.park()
+    assert ("a temporary table" if "temp" in LOST_STATE[words] else words) in attempts.park()
 
 
 def test_a_function_that_changes_nothing_may_be_called_any_number_of_times(attempts):

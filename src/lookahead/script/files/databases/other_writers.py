@@ -1,8 +1,8 @@
-"""Tells whether another process has changed a database since a query of the script's began to give its rows.
+"""Tells whether another process has changed a database since a query or a transaction of the script's began.
 
 Under Python such a query keeps its snapshot. A resume has to run it again for the rows that were not fetched, and must
-not go on with today's. So while a query is part way through, the state of the files is saved after each of the
-script's own commits, and any other change to them is marked.
+not go on with today's. The same goes for a transaction that it runs again. So while either is part way through, the
+state of the files is saved after each of the script's own commits, and any other change to them is marked.
 
 A script that stops changes those files too. Python's exit folds a write-ahead log into the database, and a resume
 may take a clean-up's commit back. So a digest of the rows is saved before either.
@@ -31,13 +31,15 @@ class OtherWriters:
         """`state` gives the inode, size and time of each of the database's files."""
         self._recorder, self._facts, self._read_state = recorder, recorder.steps.facts, state
         self._state_fact, self._rows_fact = facts.SQL_STATE.of(name), facts.SQL_ROWS.of(name)
+        self._unsaved_fact = facts.SQL_UNSAVED.of(name)
+        self._unsaved: tuple[int, ...] | None = None  # The files when the script last read what was not saved.
         self._time = Allowance(4, 0.02)
         self._seen: tuple[int, ...] | None = None  # The files as the script last left or found them.
         self._is_followed = False  # The commit that is under way.
         saved = self._facts.all(self._state_fact) or [(0, None)]
         self._last_spoilt: int = saved[-1][0]  # The queries up to this number have been overtaken.
         self._known: tuple[int, ...] | None = saved[-1][1] and tuple(saved[-1][1])
-        self.cursors: WeakSet[Any] = WeakSet()  # Those that are part way through their rows.
+        self.cursors: WeakSet[Any] = WeakSet()  # Those that are part way through their rows, and transactions.
 
     def follow(self, cursor: Any, number: int, began: int) -> None:
         """Note that the query with this number, which `began` at that time, has rows left after a fetch."""
@@ -45,6 +47,19 @@ class OtherWriters:
         if (state := self._state()) != self._known:
             has_changed_since = max(state[2::3], default=0) > began
             self._save(number if has_changed_since else number - 1, state)
+
+    def note_unsaved(self) -> None:
+        """The script reads something that replay will have to read from the files again."""
+        if (state := self._state()) != self._unsaved:
+            self._unsaved = state
+            self._facts.note(self._unsaved_fact, (state, None))
+
+    def lacks_unsaved(self, last_time: int) -> bool:
+        """Whether the files have changed since any such read. Older records tell only the time of their last note."""
+        states: set[tuple[int, ...]] = set()
+        for state, replaced in self._facts.all(self._unsaved_fact):
+            states = states - {tuple(replaced or ())} | {tuple(state)}
+        return states != {self._state()} if states else max(self._state()[2::3], default=0) > last_time
 
     def before_statement(self) -> None:
         """What another process has committed may be the word that the script is waiting for."""
@@ -69,7 +84,11 @@ class OtherWriters:
         """Use around the close of a connection, which may fold a write-ahead log into the database."""
         is_known = self._known and self._known == self._state()
         is_seen = self._seen == self._state()
+        is_as_read = self._unsaved == self._state()
         yield
+        if is_as_read and (state := self._state()) != self._unsaved:
+            self._facts.note(self._unsaved_fact, (state, self._unsaved))
+            self._unsaved = state
         if is_seen:
             self._seen = self._state()
         if is_known and (state := self._state()) != self._known:

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import sys
+from _sqlite3 import Connection as PlainConnection
 from _sqlite3 import Cursor as PlainCursor
+from _sqlite3 import ProgrammingError
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -19,6 +21,28 @@ def quietly(method: Callable[..., Any], *args: Any) -> Any:
 def ask(connection: Any, sql: str, values: Any = ()) -> list[Any]:
     """Return the rows of a query of the runtime's own."""
     return quietly(quietly(PlainCursor(connection).execute, sql, values).fetchall)  # type: ignore[no-any-return]
+
+
+def as_text(cell: Any) -> str:
+    """Undo what the script's `text_factory` has made of a cell."""
+    return cell.decode(errors="replace") if isinstance(cell, bytes | bytearray) else str(cell)
+
+
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def is_open(connection: Any) -> bool:
+    """Whether the real connection is in a transaction."""
+    try:
+        return bool(PlainConnection.in_transaction.__get__(connection))
+    except ProgrammingError:
+        return False
+
+
+def is_always_open(connection: Any) -> bool:
+    """Whether it has `autocommit=False`, under which Python begins a transaction as soon as one ends."""
+    return is_open(connection) and getattr(connection, "autocommit", None) is False
 
 
 def deaf_to_ours(listener: Any) -> Any:
