@@ -12,8 +12,6 @@ from pathlib import Path
 import pytest
 
 BY_CHANCE = {
-    "closed_connections_old_session_keeps_its_lock",
-    "cut_off_script_keeps_using_database",
     "handled_signal_voids_finished_commands",
     "stall_locks_shared_sqlite_database",
 }
@@ -27,6 +25,18 @@ FIXED = {
     "moved_tool_temp_folder_loses_line",
     "settled_stream_splices_two_answers_in_file",
     "c_link_delivers_again",
+    "closed_connections_old_session_keeps_its_lock",
+    "cut_off_script_keeps_using_database",
+    "grpc_cancel_drops_replayed_messages",
+    "grpc_metadata_is_not_compared",
+    "mysql_init_command_is_not_judged",
+    "mysql_procedure_gets_last_insert_id_0",
+    "redone_transaction_copies_later_rows",
+    "smtp_session_rebuilt_without_greeting",
+    "smtp_subclass_loses_state",
+    "sqlite_autocommit_off_parks",
+    "sqlite_temp_table_gets_a_later_time",
+    "sqlite_temp_table_refilled_from_later_rows",
     "redone_transaction_has_another_now",
     "resume_repeats_insert_through_database_in_tmp",
     "sqlite_autocommit_loses_write",

@@ -9,12 +9,14 @@ from __future__ import annotations
 import re
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 from lookahead.script.boundary.drivers import statements
 from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
 
-# Each row is a name, when it counts, and code. It counts if it is called, named, written, or filled with new rows.
+# Each row is a name, when it counts, and code. It counts if it is called, named, written, filled with new rows, or
+# changed in its old ones.
 # The server lets a function that is not volatile make no SET and no write, so it may build SQL.
 # In place of code, "?" may do anything, and "!" does something that a rollback does not undo. A "table" has no code.
 QUERIES = {
@@ -36,13 +38,21 @@ QUERIES = {
         from pg_catalog.pg_trigger join pg_catalog.pg_class c on c.oid = tgrelid
             join pg_catalog.pg_proc p on p.oid = tgfoid
         where not tgisinternal
-        union all select relname::text, 'written', 'now'  -- A default that uses it, or calls a function that may.
-        from pg_catalog.pg_attrdef d join pg_catalog.pg_class c on c.oid = adrelid
-        where adbin::text ~ 'SQLVALUEFUNCTION' or exists (
-            select from pg_catalog.regexp_matches(adbin::text, ':funcid ([0-9]+)', 'g') as called (id)
-                join pg_catalog.pg_proc p on p.oid = id[1]::oid
-            where proname in ('now', 'transaction_timestamp') or prosrc !~ '^[a-z0-9_]+$')
-        union all select relname::text, 'table', '' from pg_catalog.pg_class where relkind in ('r', 'p', 'f')
+        union all select relname::text, 'filled', pg_catalog.pg_get_expr(adbin, adrelid)
+        from pg_catalog.pg_attrdef join pg_catalog.pg_class c on c.oid = adrelid
+        union all select relname::text, 'filled', typdefault
+        from pg_catalog.pg_type t join pg_catalog.pg_attribute on atttypid = t.oid
+            join pg_catalog.pg_class c on c.oid = attrelid
+        where typdefault is not null
+        union all select p.relname::text, 'written', pg_catalog.quote_ident(c.relname)  -- For a partition's triggers.
+        from pg_catalog.pg_inherits join pg_catalog.pg_class p on p.oid = inhparent
+            join pg_catalog.pg_class c on c.oid = inhrelid
+        where c.relhastriggers or c.relhassubclass
+        union all select p.relname::text, 'changed', 'delete from ' || pg_catalog.quote_ident(c.relname)
+        from pg_catalog.pg_constraint join pg_catalog.pg_class p on p.oid = confrelid
+            join pg_catalog.pg_class c on c.oid = conrelid
+        where confdeltype in ('c', 'n', 'd') or confupdtype in ('c', 'n', 'd')
+        union all select relname::text, 'table', '' from pg_catalog.pg_class where relkind in ('r', 'p', 'f', 'm')
         """
     ],
     MYSQL: [
@@ -54,7 +64,10 @@ QUERIES = {
         "select table_name, 'table', '' from information_schema.tables where table_type like 'BASE TABLE'"
         " and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')",
         "select table_name, 'filled', column_default from information_schema.columns"
-        " where column_default like '%nextval(%' and table_schema not in ('information_schema', 'performance_schema')",
+        " where (column_default like '%(%' or column_default like 'current%')"
+        " and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')",
+        "select table_name, 'changed', 'now()' from information_schema.columns where extra like '%on update%'"
+        " and table_schema not in ('mysql', 'information_schema', 'performance_schema', 'sys')",
         "select table_name, 'named', view_definition from information_schema.views where table_schema <> 'sys'",
         "select event_object_table, 'written', action_statement from information_schema.triggers",
         "select routine_name, 'called', routine_definition from information_schema.routines",
@@ -77,7 +90,28 @@ _DYNAMIC = re.compile(r"\bexecute\b")
 _OUTLASTS = re.compile(r"\bcopy\b.*\b(program|to) ''|\binto (outfile|dumpfile)\b|\bsetval\b")
 _DRAWS = re.compile(r"\bnext value for\b|\bnextval\b")
 _WRITES = re.compile(r"\b(insert|update|delete|merge|replace|truncate|copy|load)\b")
+_TABLE = r"(?:(?:only|table|ignore|low_priority|if|not|exists) )*(?:\w+ ?\. ?)*(\w+)"
+_OVERWRITTEN = re.compile(
+    rf"\b(?:(?<!for )(?<!key )(?<!do )(?<!on )update|delete from|(?:merge|replace) into|truncate|(?:alter|drop) table) "
+    rf"{_TABLE}|\binsert (?:ignore )?into {_TABLE}(?=[^;]*\b(?:do|key) update\b)"
+)
+_TARGET = re.compile(rf"{_OVERWRITTEN.pattern}|\b(?:into|copy|lock|create(?: \w+)? table|on table) {_TABLE}")
+_SELECTS = re.compile(r"\b(from(?! std)|join|using|table|refresh)\b|\bupdate\b[^=(]*,")
+_QUALIFIER = re.compile(r"\w+ ?\.")
+_CLOCKS = re.compile(
+    r"\b(now|\w+_timestamp|timeofday|sysdate|curdate|curtime) ?\( ?\d? ?\)|\bage ?\("
+    r"|\b((current|utc)_(timestamp|date|time)|localtime(stamp)?)\b"
+)
+_MOMENTS = re.compile(r"(?i)'(now|today|tomorrow|yesterday)'")  # PostgreSQL reads the clock for these.
+_STORES = re.compile(
+    r"\b(insert|(?<!for )(?<!no key )update|delete|merge|truncate|copy|load|create|alter|drop|refresh|set_config"
+    r"|pg_notify)\b|\breplace\b(?! ?\()|^(select|with)\b[^;]*\binto\b"
+)
+_CLAIMS = re.compile(r"\bfor update\b.*\breturning\b")
+_FILLING, _CHANGING = ("insert", "replace", "load", "copy", "default"), ("update", "delete", "truncate", "replace")
+_MOST_REACHED = 1024
 _BLOCK = re.compile(r"do( language plpgsql)? ''( language plpgsql)?")
+_DEFINES = re.compile(r"create (or replace )?((\w+ )?table(?!.*\bas\b)|view|trigger|rule|domain|policy)\b|grant|revoke")
 _NAMES_CODE = re.compile(r"(create( or replace)?|drop|alter|comment on) (function|procedure)\b")  # And calls none.
 
 
@@ -86,10 +120,16 @@ class Use(NamedTuple):
 
     names: frozenset[str] = frozenset()
     calls: frozenset[str] = frozenset()
+    sources: frozenset[str] = frozenset()  # The names that may be of tables from which it selects.
+    overwrites: frozenset[str] = frozenset()  # The tables whose old rows it may change or delete.
+    looks_back: frozenset[str] = frozenset()  # The words by which it asks what earlier statements did.
     writes: bool = False
     leaves: bool = False  # Something in the session.
     outlasts: bool = False  # A rollback.
     draws: bool = False  # From a sequence.
+    stores: bool = False  # What it reads may end up in a table or a setting.
+    uses_clock: bool = False
+    claims: bool = False  # It locks the rows that it selects, and shows which it has changed.
 
 
 _ANYTHING = Use(leaves=True, outlasts=True)
@@ -97,29 +137,52 @@ _ANYTHING = Use(leaves=True, outlasts=True)
 
 def use_of(text: str, dialect: str) -> Use:
     """For a statement of the script's. `classify` tells what that leaves by itself."""
+    return (_cached if len(text) <= statements.LONGEST_CACHED else _use_of)(text, dialect)
+
+
+def _use_of(text: str, dialect: str) -> Use:
     words = statements.bare(text, dialect)
     if dialect != POSTGRES:
-        return _mentions(words)
+        return _mentions(words, _DEFINES.match(words) is None)
     uses, strings, place = [], statements.strings_of(text) if re.search(r"(^|; ?)do\b", words) else [], 0
     for part in map(str.strip, words.split(";")):
         if re.match(r"do\b", part):
             uses.append(_use_of_code(strings[place], dialect) if _BLOCK.fullmatch(part) else _ANYTHING)
         elif not _NAMES_CODE.match(part):
-            uses.append(_mentions(part))
+            uses.append(_mentions(part, _DEFINES.match(part) is None))
         place += part.count("''")
-    return _together(uses)
+    return _together([*uses, Use(uses_clock=bool(_MOMENTS.search(text)))])
+
+
+_cached = lru_cache(256)(_use_of)
 
 
 def _together(uses: list[Use]) -> Use:
-    names, calls, *flags = zip(Use(), *uses, strict=True)
-    return Use(frozenset().union(*names), frozenset().union(*calls), *map(any, flags))
+    fields: list[Any] = list(zip(Use(), *uses, strict=True))
+    joined: list[Any] = [any(field) if type(field[0]) is bool else frozenset().union(*field) for field in fields]
+    return Use(*joined)
 
 
-def _mentions(words: str) -> Use:
+def _mentions(words: str, is_run: bool = True) -> Use:
+    """Unless its code `is_run`, the statement only defines something that has it, such as a view or a default."""
     calls = {*statements.CALLED.findall(words), *re.findall(r"\bcall (?:\w+ ?\. ?)?(\w+)", words)}
-    names = frozenset(re.findall(r"\b[^\W\d]\w*", words))
     writes, outlasts, draws = (bool(form.search(words)) for form in (_WRITES, _OUTLASTS, _DRAWS))
-    return Use(names, frozenset(calls), writes, False, outlasts, draws)
+    use = Use(_names(words), frozenset(calls), writes=writes, outlasts=outlasts, draws=draws)
+    if not is_run:
+        return use
+    parts = (_TARGET.sub(lambda found: "update " * found[0].startswith("update"), part) for part in words.split(";"))
+    return use._replace(
+        sources=_names(" ".join(_QUALIFIER.sub("", part) for part in parts if _SELECTS.search(part))),
+        overwrites=frozenset(map("".join, _OVERWRITTEN.findall(words))),
+        looks_back=frozenset(found[0] for found in statements.LOOKS_BACK.finditer(words)),
+        stores=bool(_STORES.search(words)),
+        uses_clock=bool(_CLOCKS.search(words)),
+        claims=bool(_CLAIMS.search(words)),
+    )
+
+
+def _names(words: str) -> frozenset[str]:
+    return frozenset(re.findall(r"\b[^\W\d]\w*", words))
 
 
 def _use_of_code(code: str | None, dialect: str) -> Use:
@@ -129,29 +192,47 @@ def _use_of_code(code: str | None, dialect: str) -> Use:
         return _ANYTHING
     parts = [part.strip() for part in _NEXT_STATEMENT.split(words)]
     leaves = any(_SETS[dialect].search(part) or statements.UNIQUE[dialect].search(part) for part in parts)
-    return _mentions(words)._replace(leaves=leaves)
+    return _together([_mentions(words), Use(leaves=leaves, uses_clock=bool(_MOMENTS.search(code)))])
 
 
 class Catalog:
     def __init__(self, rows: Iterable[Any], dialect: str) -> None:
         self._dialect = dialect
         self._code: dict[tuple[str, str], list[str | None]] = defaultdict(list)
+        self._reached: dict[Use, Use] = {}
         for name, when, code in rows:
             if not (when == "called" and code in ("!", "?") and _UNDONE_BY_ROLLBACK.fullmatch(name)):
                 self._code[statements.as_word(name), when].append(code)
 
     def reach(self, use: Use) -> Use:
         """All the code that it may run, taken together."""
+        if use not in self._reached:
+            if len(self._reached) > _MOST_REACHED:
+                self._reached.clear()
+            self._reached[use] = self._follow(use)
+        return self._reached[use]
+
+    def add_prepared(self, text: str) -> None:
+        """Follow the name that this PREPARE gives to a statement."""
+        if found := re.match(r"prepare (\w+).*? as (.*)", statements.bare(text, self._dialect)):
+            self._code[found[1], "named"].append(found[2])
+            self._reached.clear()
+
+    def _follow(self, use: Use) -> Use:
         found, seen = [use], set[tuple[str, str]]()
         for one in found:
             keys = {(name, "called") for name in one.calls} | {(name, "named") for name in one.names}
             keys |= {(name, "written") for name in one.names if one.writes or use.writes}
-            keys |= {(name, "filled") for name in one.names if not one.names.isdisjoint(("insert", "replace", "load"))}
+            keys |= {(name, "filled") for name in one.names if not one.names.isdisjoint(_FILLING)}
+            keys |= {(name, "changed") for name in one.names if not one.names.isdisjoint(_CHANGING)}
             for key in keys & self._code.keys() - seen:
                 seen.add(key)
                 found += [_use_of_code(code, self._dialect) for code in self._code[key]]
         return _together(found)
 
-    def tables(self, use: Use) -> set[str]:
+    def tables(self, use: Use) -> frozenset[str]:
         """Those that it may reach."""
-        return {name for name in self.reach(use).names if (name, "table") in self._code}
+        return self.tables_among(self.reach(use).names)
+
+    def tables_among(self, names: frozenset[str]) -> frozenset[str]:
+        return frozenset(name for name in names if (name, "table") in self._code)

@@ -6,7 +6,8 @@ Such code is either registered with the driver, or lies among a statement's argu
 from __future__ import annotations
 
 import sys
-from types import FunctionType
+from inspect import unwrap
+from types import CodeType, FunctionType
 from typing import Any
 
 from lookahead.process.origin import is_users
@@ -47,6 +48,26 @@ class Found:
             and member.__code__.co_filename != "<string>"  # A library has generated it, as for a dataclass.
             for name, member in members
         )
+
+
+def overrides_within(holder: Any, method: Any) -> list[str]:
+    """Return the names of the script's own methods of this object that the library's `method` may come to call."""
+    places = [vars(holder), *map(vars, type(holder).__mro__)]
+    reached, seen, found = [method], set[str](), []
+    for function in reached:
+        for name in _names_in(function.__code__) - seen:
+            seen.add(name)
+            members = (getattr(place[name], "__func__", place[name]) for place in places if name in place)
+            for member in (one for one in members if isinstance(one, FunctionType)):
+                if not is_users(member.__code__.co_filename):
+                    reached.append(unwrap(member))
+                elif name != method.__name__:  # That one has called it.
+                    found.append(name)
+    return sorted(found)
+
+
+def _names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(_names_in(inner) for inner in code.co_consts if isinstance(inner, CodeType)))
 
 
 class Registry:

@@ -21,8 +21,9 @@ _QUESTIONS = "noop", "help", "verify", "vrfy", "expn", "rset", "quit"
 class _Mail(Session):
     def __init__(self, port: Port) -> None:
         super().__init__(port)
-        self.is_behind = False
+        self.is_behind, self.user = False, ""
         self.envelope: list[Owed] = []
+        self.greeting: tuple[Any, Any] = None, None  # The answers to HELO and EHLO after the owed calls.
 
     def on_caught_up(self) -> None:
         """It holds no lock, and a server hangs up on a session that is idle."""
@@ -78,18 +79,31 @@ def adapt(port: Port, smtplib: Any) -> None:
         done = (lambda value: value or {}) if name == "sendmail" else (lambda value: tuple(value or (250, b"OK")))
         shown = f"a mail to {args[1]}" if name == "sendmail" and len(args) > 1 else f"a call of {name}"
         call = Call(shown, asked, partial(act, args, kwargs), name in _DELIVERIES, look, done)
+        if name == "login":
+            given = dict(zip(("user", "password"), args, strict=False)) | kwargs
+            session.user = str(given.get("user"))
+        call = call._replace(headers=(("authorization", session.user),) * bool(session.user))
         outcome = port.cross(call, (lambda: None) if is_leaving else partial(restore, smtp))
+        if name in (*_OPENING, *_ENVELOPE):
+            port.uses(smtp)
         if outcome.is_replayed:
+            port.check_overrides(smtp, real)
             session.is_behind = True
+            if name == "login":
+                smtp.user, smtp.password = given.get("user"), given.get("password")
             if outcome.state:
                 vars(smtp).update(zip(_GREETING, outcome.state[0], strict=True))
                 smtp.sock = smtp.sock or _Unopened(partial(reopened, smtp))
             again = call._replace(act=partial(act, values.frozen(args), kwargs))
+            greeting, session.greeting = session.greeting, (smtp.helo_resp, smtp.ehlo_resp)
             if name in _OPENING:
                 session.owe(Owed.of(again, outcome, lambda: True))  # A greeting tells the time.
-            elif name in _ENVELOPE:
+            elif greeting != session.greeting:  # The library has sent one by itself.
+                greet = Call("a greeting", None, partial(smtplib.SMTP.ehlo_or_helo_if_needed, smtp), False)
+                session.owe(Owed(greet, b"", outcome.number, lambda: True))
+            if name in _ENVELOPE:
                 session.envelope.append(Owed.of(again, outcome))
-            elif name in (*_DELIVERIES, "rset"):
+            elif name in (*_DELIVERIES, "rset", "helo", "ehlo") and not (name == "data" and outcome.error):
                 session.envelope.clear()
         if name == "quit" or (outcome.is_replayed and outcome.state and not outcome.state[1]):
             smtp.close()
@@ -97,6 +111,7 @@ def adapt(port: Port, smtplib: Any) -> None:
 
     for name in (*_OPENING, *_ENVELOPE, *_DELIVERIES, *_QUESTIONS, "docmd"):
         port.around(smtplib.SMTP, name)(partial(command, name))
+    port.follow_makers(smtplib.SMTP)
     if hasattr(smtplib, "LMTP"):
         port.around(smtplib.LMTP, "connect")(partial(command, "connect"))
 

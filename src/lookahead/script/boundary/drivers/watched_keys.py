@@ -10,8 +10,18 @@ from hashlib import blake2b
 from time import monotonic
 from typing import Any
 
+# A watch covers that too. Before Redis 7, only whether a key has one can be compared.
+_EXPIRY = """
+local function expiry(key)
+    if redis.call('PTTL', key) < 0 then return '' end
+    local at = redis.pcall('PEXPIRETIME', key)
+    return type(at) == 'number' and string.format('%d', at) or 'expires'
+end
+"""
 # DUMP takes as long as its key is large, and gives a hash in an order that reads can change.
-_DIGESTS = """
+_DIGESTS = (
+    _EXPIRY
+    + """
 local sizes = {string = 'STRLEN', hash = 'HLEN', set = 'SCARD', zset = 'ZCARD', list = 'LLEN', stream = 'XLEN'}
 local reads = {
     string = {'GET'}, hash = {'HGETALL'}, set = {'SMEMBERS'}, zset = {'ZRANGE', 0, -1, 'WITHSCORES'},
@@ -30,14 +40,17 @@ local function digest(key)
         table.sort(members)
         content = members
     end
-    return redis.sha1hex(cmsgpack.pack(kind, content))
+    return redis.sha1hex(cmsgpack.pack(kind, content) .. expiry(key))
 end
 local digests = {}
 for at, key in ipairs(KEYS) do digests[at] = digest(key) end
 return digests
 """
+)
 # Gives the next cursor, the key's size in members, and a digest of each member or page. A scan may give one twice.
-_PAGE = """
+_PAGE = (
+    _EXPIRY
+    + """
 local key, at, kind, parts = KEYS[1], ARGV[1], redis.call('TYPE', KEYS[1]).ok, {}
 local function add(one, other) parts[#parts + 1] = redis.sha1hex(cmsgpack.pack(kind, one, other)) end
 local sizes = {string = 'STRLEN', hash = 'HLEN', set = 'SCARD', zset = 'ZCARD', list = 'LLEN', stream = 'XLEN'}
@@ -56,8 +69,10 @@ else
     add(at, redis.call(kind == 'list' and 'LRANGE' or 'GETRANGE', key, at, string.format('%d', last - 1)))
     if last < size then later = string.format('%d', last) end
 end
+parts[#parts + 1] = expiry(key)
 return {later, kind == 'string' and math.floor(size / 500) or size, table.concat(parts, ' ')}
 """
+)
 _PAGED = "paged "
 _FREE_MEMBERS, _MEMBERS_A_SECOND = 250_000, 10_000  # That a run reads in pages. The second is about 4% of its time.
 

@@ -1,0 +1,143 @@
+"""A resume makes a server's transaction again only if what it depended on, unseen by the script, is still the same."""
+
+import pytest
+
+from lookahead.script.boundary.drivers.catalog import use_of
+from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
+
+from .test_databases import mysql, postgres, trial  # noqa: F401
+
+SOURCE = """
+cursor = (db := connect()).cursor()
+for statement in {statements!r}:
+    stop() if statement == "stop" else db.commit() if statement == "commit" else cursor.execute(statement)
+"""
+STOCK = "create table stock (n int, id int)", "insert into stock values (7, 1), (8, 2)"
+COPY = "do $$ begin insert into t select sum(n) from stock; end $$"
+UPDATE, DELETE = "update {}.stock set n = 9 where id = 1", "delete from {}.stock where id = 1"
+STAMPED = (
+    "create table stamped (n int, at timestamp default current_timestamp)",
+    "insert into stamped values (1, now())",
+)
+
+
+def crashed(trial, driver, before, open_part, after=()):  # noqa: F811
+    statements = [*before, "commit", *open_part, "stop", *after, "insert into t (n) values (1)", "commit"]
+    (run := trial(driver, SOURCE.format(statements=statements))).crash()
+    return run
+
+
+def assert_parks_until_settled(run, words):
+    assert words in run.parks() and not run.rows()
+    outcome = run.attempts.settle("--not-done", env=run.env)
+    assert outcome.code == 0 and run.rows().count(1) == 1, outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("driver", "open_part", "other", "words"),
+    [
+        ("psycopg", [COPY], "", ""),
+        ("pg8000", [COPY], "create table {}.apart as select 1", ""),
+        ("psycopg2", [COPY], UPDATE, "may have changed"),
+        ("psycopg", [COPY], f"{DELETE}; select pg_stat_force_next_flush()", "may have changed"),
+        ("psycopg", ["create table kept as table stock"], UPDATE, "may have changed"),
+        ("psycopg", ["prepare p as insert into t select n from stock", "execute p"], UPDATE, "may have changed"),
+        ("psycopg", ["insert into t select count(*) from stock"], "truncate {}.stock", "may have changed"),
+        ("pymysql", ["insert into t (n) select n from stock"], UPDATE, "may have changed"),
+        ("psycopg", ["update stock set n = 0 where id = 1"], UPDATE, "would overwrite"),
+        ("psycopg2", ["update stock set n = 0 where id = 2"], UPDATE, ""),
+        ("psycopg", ["declare c cursor for select n from stock"], UPDATE, "Opened again"),
+    ],
+)
+def test_a_statement_is_made_again_only_on_the_rows_that_it_had(trial, driver, open_part, other, words):  # noqa: F811
+    run = crashed(trial, driver, STOCK, open_part, ["fetch 1 from c"] * ("cursor" in open_part[0]))
+    if other:
+        run.sql(other.format(run.env["NAME"]))
+    if words:
+        assert_parks_until_settled(run, words)
+    else:
+        run.attempts.finish(env=run.env)
+        assert run.rows() == [1, 15][: 1 + (open_part == [COPY])]
+
+
+@pytest.mark.parametrize("driver", ["psycopg", "pymysql"])
+def test_a_row_does_not_get_a_later_time_unasked(trial, driver):  # noqa: F811
+    assert_parks_until_settled(crashed(trial, driver, STAMPED, ["insert into stamped (n) values (2)"]), "use the time")
+
+
+def test_an_update_does_not_reach_a_default(trial):  # noqa: F811
+    run = crashed(trial, "psycopg", STAMPED, ["update stamped set n = 2"])
+    run.attempts.finish(env=run.env)
+
+
+def test_mysql_does_not_overwrite_what_a_later_command_may_have_led_to(trial):  # noqa: F811
+    source = """
+    (db := connect()).cursor().execute("update t set n = 1"), os.system("true"), stop()
+    db.cursor().execute("insert into t (n) values (1)"), db.commit()
+    """
+    (run := trial("pymysql", source)).crash()
+    assert_parks_until_settled(run, "might overwrite")
+
+
+@pytest.mark.parametrize(
+    ("driver", "before", "after"),
+    [
+        (
+            "pymysql",
+            [
+                "create table parent (id int primary key auto_increment)",
+                "create procedure child() insert into t (n) values (last_insert_id() + 10)",
+                "insert into parent values ()",
+            ],
+            "call child()",
+        ),
+        (
+            "psycopg",
+            ["create sequence ids", "create table child (n int default currval('ids'))", "select nextval('ids')"],
+            "insert into child default values",
+        ),
+    ],
+)
+def test_code_on_the_server_does_not_get_another_last_id(trial, driver, before, after):  # noqa: F811
+    run = crashed(trial, driver, before, [], [after])
+    assert "last generated id" in run.parks() and not run.rows()
+
+
+@pytest.mark.parametrize(
+    ("command", "parks", "rows"),
+    [("set @a = 1", False, [1]), ("set @a = uuid()", True, [1]), ("insert into t (n) values (2)", True, [1, 2])],
+)
+def test_a_command_at_a_login_is_judged_like_any_statement(trial, command, parks, rows):  # noqa: F811
+    source = f"""
+    db = driver.connect(host="127.0.0.1", port=PORT, user="root", database=NAME, init_command={command!r})
+    stop(), db.cursor().execute("insert into t (n) values (1)"), db.commit()
+    """
+    (run := trial("pymysql", source)).crash()
+    if parks:
+        assert "init_command" in run.parks() and run.attempts.settle("--not-done", env=run.env).code == 0
+    else:
+        run.attempts.finish(env=run.env)
+    assert run.rows() == rows
+
+
+@pytest.mark.parametrize(
+    ("text", "dialect", "sources", "overwrites"),
+    [
+        ("insert into a values (1) on conflict (n) do update set n = a.n + 1", POSTGRES, "", "a"),
+        ("insert into s.a (n) select n from s.b", POSTGRES, "b", ""),
+        ("insert into a table b", POSTGRES, "b", ""),
+        ("update only a set n = b.n from b", POSTGRES, "b", "a"),
+        ("update a set n = (select max(n) from a)", POSTGRES, "a", "a"),
+        ("delete from a using b", POSTGRES, "b", "a"),
+        ("delete from a where a.n = 1", POSTGRES, "", "a"),
+        ("merge into a using b on true when matched then delete", POSTGRES, "b", "a"),
+        ("copy a from stdin", POSTGRES, "", ""),
+        ("create table a (n int references b)", POSTGRES, "", ""),
+        ("update a, b set a.n = b.n", MYSQL, "b", "a"),
+        ("update a set n = 1, m = 2", MYSQL, "", "a"),
+        ("insert into a values (1) on duplicate key update n = 2", MYSQL, "", "a"),
+    ],
+)
+def test_which_tables_a_statement_reads_and_overwrites(text, dialect, sources, overwrites):
+    use = use_of(text, dialect)
+    assert (use.sources & {"a", "b"}, use.overwrites & {"a", "b"}) == (set(sources), set(overwrites))
