@@ -1,6 +1,6 @@
 """A wait for a slot is not the script's time."""
 
-import sys
+import signal
 from math import inf
 from types import SimpleNamespace
 
@@ -8,7 +8,7 @@ import pytest
 from transport.holding_server import HoldingServer
 
 from lookahead.core.errors import PARKED
-from lookahead.script.boundary import periods, slot_waits
+from lookahead.script.boundary import slot_waits
 
 
 @pytest.mark.parametrize(
@@ -42,7 +42,7 @@ def post(path):
 def release():
     post("await/set"), time.sleep(SECONDS + 1), post("release/a")
 
-SECONDS, pool = 5, ThreadPoolExecutor(20)
+SECONDS, pool = 5, ThreadPoolExecutor(40)
 multiprocessing.get_context("fork").Process(target=post, args=["stream/a"]).start()
 multiprocessing.get_context("fork").Process(target=release).start()
 post("await/stream/a")
@@ -73,9 +73,53 @@ def notified():
         pool.submit(lambda: (fetch(), fetch()))
         return changed.wait_for(lambda: answers[1:], SECONDS)[0]
 
-jobs = [pool.submit(future), pool.submit(notified)]
-jobs += [*(pool.submit(through, items) for items in (queue.Queue(), queue.SimpleQueue()))]
-jobs += [pool.submit(asyncio.run, main()) for main in (completed, cancelled)]
+def from_another_worker():
+    taken = pool.submit((items := queue.Queue()).get, timeout=SECONDS)
+    items.put(post("quick/h"))
+    return taken.result()
+
+def by_way_of_another_thread():
+    items, done = queue.Queue(), threading.Event()
+    pool.submit(lambda: items.put(post("quick/i"))), pool.submit(lambda: (items.get(), done.set()))
+    return done.wait(SECONDS) and "answered"
+
+def locked():
+    lock, is_taken = threading.Lock(), threading.Event()
+    pool.submit(lambda: (lock.acquire(), is_taken.set(), post("quick/j"), lock.release())), is_taken.wait()
+    return lock.acquire(timeout=SECONDS) and "answered"
+
+def watched():
+    (timer := threading.Timer(SECONDS, print, ["too late"])).start()
+    return post("quick/k"), timer.cancel()
+
+def by_the_rest_of_a_deadline():
+    until, job = time.time() + SECONDS, pool.submit(post, "quick/l")
+    return job.result(timeout=until - time.time())
+
+def in_a_process():
+    (worker := multiprocessing.get_context("fork").Process(target=post, args=["quick/m"])).start()
+    return lambda: worker.join(SECONDS) or (worker.exitcode == 0 and "answered")
+
+async def raced():
+    tasks = [asyncio.create_task(each) for each in (asyncio.to_thread(post, "quick/n"), asyncio.sleep(SECONDS))]
+    return (await asyncio.wait(tasks, return_when="FIRST_COMPLETED"))[0].pop().result()
+
+async def in_executor():
+    return await asyncio.wait_for(asyncio.get_running_loop().run_in_executor(pool, post, "quick/o"), SECONDS)
+
+async def from_a_task():
+    async def fetch():
+        await items.put(await asyncio.to_thread(post, "quick/p"))
+    items, task = asyncio.Queue(), asyncio.create_task(fetch())
+    return await asyncio.wait_for(items.get(), SECONDS)
+
+from concurrent.futures import ProcessPoolExecutor
+joined, far, workers = in_a_process(), ProcessPoolExecutor(1).submit(post, "quick/q"), multiprocessing.Pool(1)
+jobs = [pool.submit(far.result, SECONDS), pool.submit(lambda: workers.apply_async(post, ["quick/r"]).get(SECONDS))]
+jobs += map(pool.submit, [future, notified, from_another_worker, by_way_of_another_thread, locked, joined])
+jobs += map(pool.submit, [lambda: watched()[0], by_the_rest_of_a_deadline])
+jobs += [pool.submit(through, items) for items in (queue.Queue(), queue.SimpleQueue(), multiprocessing.Queue())]
+jobs += [pool.submit(asyncio.run, main()) for main in (completed, cancelled, raced, in_executor, from_a_task)]
 signal.signal(signal.SIGALRM, lambda *_: print("too late")), signal.alarm(SECONDS)
 post("set"), post("quick/e"), signal.alarm(0)
 print(*(job.result() for job in jobs))
@@ -83,8 +127,10 @@ print(*(job.result() for job in jobs))
 DEADLINE = """
 from lookahead import tool
 pay = tool(quota="box")(lambda: post("pay"))
+def is_before(now, until):  # The runtime does not follow a reading in here.
+    return now < until
 until, job = time.monotonic() + 1, pool.submit(pay)
-while not job.done() and time.monotonic() < until:
+while not job.done() and is_before(time.monotonic(), until):
     time.sleep(0.05)
 pool.submit(post, "set")
 print(job.result() if job.done() else pay())
@@ -101,7 +147,7 @@ def run(scripts, source):
 
 def test_no_timer_of_the_scripts_counts_it(scripts):
     outcome, _ = run(scripts, TIMERS)
-    assert outcome.stdout.split() == ["answered"] * 6, outcome.stderr
+    assert outcome.stdout.split() == ["answered"] * 18, outcome.stderr
 
 
 # The slot is free only once each timer has gone off, so one that is held never does.
@@ -117,18 +163,34 @@ async def command():
     finally:
         process.stdin.close(), await process.wait(), await other
 
+async def in_executor():
+    pool.submit(post, "quick/c")
+    await asyncio.wait_for(asyncio.get_running_loop().run_in_executor(pool, never.wait), 1)
+
+async def in_a_loop():
+    pool.submit(post, "quick/d")
+    await asyncio.wait_for(asyncio.Event().wait(), 1)
+
+(lock := threading.Lock()).acquire()
+
 def ring(*_):
     raise TimeoutError
 
 for timed in (
     lambda: asyncio.run(command()),
+    lambda: asyncio.run(in_executor()),
+    lambda: asyncio.run(in_a_loop()),
+    lambda: never.wait(1) or ring(),
+    lambda: lock.acquire(timeout=1) or ring(),
+    lambda: queue.Queue().get(timeout=1),
+    lambda: queue.SimpleQueue().get(timeout=1),
     lambda: pool.submit(never.wait).result(1),
     lambda: next(as_completed([pool.submit(never.wait)], 1)),
     lambda: (signal.signal(signal.SIGALRM, ring), signal.alarm(1), time.sleep(600)),
 ):
     try:
         timed()
-    except TimeoutError:
+    except (TimeoutError, queue.Empty):
         print("held" if queued.done() else "late")
 never.set(), post("release/a"), post("set")
 """
@@ -139,10 +201,19 @@ while wait(jobs, 1).not_done:
     beats.append(post("release/a" if len(beats) == 2 else "set"))
 print(len(beats) > 2 and jobs[0].result())
 """
+BEATS = """
+done, beats = threading.Event(), []
+job = pool.submit(lambda: (post("quick/a"), done.set()))
+while True:
+    if done.wait(1):
+        break
+    beats.append(post("release/a" if len(beats) == 2 else "set"))
+print(len(beats) > 2 and job.result()[0])
+"""
 SAMPLES = """
 from lookahead import tool
 sample = tool(quota="box")(lambda: post("sample"))
-began, jobs = time.time(), [pool.submit(sample) for _ in range(2)]
+began, jobs = time.time(), [pool.submit(sample)]
 time.sleep(2), print(time.time() - began, file=sys.stderr)
 jobs.append(pool.submit(sample))
 time.sleep(1), post("release/a"), post("set")
@@ -164,35 +235,18 @@ def work():
 
 @pytest.mark.parametrize(
     ("source", "words"),
-    [(UNRELATED, ["late"] * 4), (HEARTBEAT, ["answered"]), (SAMPLES, ["answered"] * 3), (CANCELLED, ["answered"])],
-    ids=["timers of other work", "a heartbeat", "equal samples", "a worker that cancels"],
+    [
+        (UNRELATED, ["late"] * 10),
+        (HEARTBEAT, ["answered"]),
+        (BEATS, ["answered"]),
+        (SAMPLES, ["answered"] * 2),
+        (CANCELLED, ["answered"]),
+    ],
+    ids=["timers of other work", "a heartbeat", "one with a break", "equal samples", "a worker that cancels"],
 )
 def test_what_goes_on_while_calls_wait(scripts, source, words):
     outcome, _ = run(scripts, source)
     assert (outcome.code, outcome.stdout.split()) == (0, words), outcome.stderr
-
-
-@pytest.mark.parametrize(
-    ("loop", "is_period"),
-    [
-        ("while not job.wait(1): renew()", True),
-        ("while job: done, job = wait(job, 1), None", True),
-        ("while job.is_alive(): job.join(1)", True),
-        ("while not wait([job], 1): job = again()", False),
-        ("while not job.wait(1): raise TimeoutError", False),
-        ("while not job.get(1): pass", False),
-        ("for _ in range(1): job.wait(1)", False),
-    ],
-)
-def test_which_waits_only_pace_a_loop(tmp_path, loop, is_period):
-    def wait(*_):
-        found.append(periods.is_period(sys._getframe(1).f_code, sys._getframe(1).f_lasti))
-        return True
-
-    (path := tmp_path / "loop.py").write_text(loop)
-    found, job = [], SimpleNamespace(wait=wait, join=wait, get=wait, is_alive=lambda: not found)
-    exec(compile(loop, path, "exec"), {"job": job, "wait": wait})
-    assert found == [is_period]
 
 
 def test_a_timer_ends_a_crowd_of_calls_that_never_stops_waiting(monkeypatch):
@@ -207,67 +261,43 @@ def test_a_side_effect_is_not_sent_again_because_it_used_up_a_deadline_by_the_cl
     assert (outcome.code, events.count("pay")) == (PARKED, 1), outcome.stderr
 
 
-UNHELD = """
-items = queue.Queue()
-taken = pool.submit(items.get, timeout=1)
-until, job = time.monotonic() + 1, pool.submit(lambda: items.put(post("quick/a")))
-while not job.done() and time.monotonic() < until:
-    time.sleep(0.05)
-print(job.done(), post("set"), taken.exception())
+def test_an_alarm_with_no_handler_leaves_it_out_and_still_ends_the_script(scripts):
+    source = "post('set'), signal.alarm(SECONDS), print(post('quick/a'), flush=True), time.sleep(600)"
+    outcome, _ = run(scripts, source)
+    assert (outcome.code, outcome.stdout) == (-signal.SIGALRM, "answered\n"), outcome.stderr
+
+
+FREED_AT_THE_END = """
+def free():
+    multiprocessing.parent_process().join(), post("set"), post("release/a")
+multiprocessing.get_context("fork").Process(target=free).start()
 """
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="clocks run on, and nothing ties one worker's timer to another's call")
-def test_neither_a_deadline_for_a_read_nor_another_workers_timer_counts_it(scripts):
-    outcome, _ = run(scripts, UNHELD)
-    assert outcome.code == PARKED or outcome.stdout == "True answered None\n"
-
-
-# The event has nothing to do with the call that waits.
-RELEASED = """
-done, job = threading.Event(), pool.submit(post, "quick/a")
-pool.submit(lambda: (post("set"), time.sleep(4), done.set()))
+BY_THE_CLOCK = """
+began = time.time()
+post("set"), post("quick/a")
+print("late" if time.time() - began > SECONDS else "in time")
 """
-EVENT = "print(not done.wait(1))"
-BEATS = """
-beats = 0
-while True:
-    if done.wait(1):
-        break
-    beats += 1
-print(beats > 0)
-"""
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="an event may wait for any call, and a loop may retry")
-@pytest.mark.parametrize("source", [EVENT, BEATS], ids=["event", "heartbeat"])
-def test_a_timer_that_may_be_for_any_call_is_not_held(scripts, source):
-    assert run(scripts, RELEASED + source)[0].stdout == "True\n"
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="it looks like a retry after a deadline")
-def test_samples_that_each_follow_a_clock_reading_do_not_park(scripts):
-    assert run(scripts, SAMPLES.replace("range(2)", "range(1)"))[0].code == 0
-
-
-FREED = """
-threading.Thread(target=post, args=["set"]).start()
-"""
-RACE = """
+BY_TRIO = """
+import httpx, trio
 async def main():
-    tasks = [asyncio.create_task(each) for each in (asyncio.to_thread(post, "quick/a"), asyncio.sleep(SECONDS / 2))]
-    print((await asyncio.wait(tasks, return_when="FIRST_COMPLETED"))[0].pop().result())
-asyncio.run(main())
+    async with httpx.AsyncClient(timeout=600) as client:
+        with trio.move_on_after(SECONDS):
+            print((await client.post(f"{sys.argv[1]}/quick/a")).text)
+trio.run(main)
 """
-PIPE = """
-items = multiprocessing.Queue()
-pool.submit(lambda: items.put(post("quick/a"))), print(items.get(timeout=SECONDS / 2))
+BY_A_SLEEP = """
+import httpx
+async def main():
+    async with httpx.AsyncClient(timeout=600) as client:
+        task = asyncio.create_task(client.post(f"{sys.argv[1]}/quick/a"))
+        await asyncio.sleep(SECONDS)
+        task.cancel()
+        await asyncio.wait([task])
+asyncio.run(main()), print("late")
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="nothing holds these timers")
-@pytest.mark.parametrize(
-    "source", [RACE, PIPE, "signal.alarm(2), print(post('quick/a'))"], ids=["sleep", "pipe", "alarm"]
-)
-def test_no_other_timer_counts_it(scripts, source):
-    assert run(scripts, FREED + source)[0].stdout == "answered\n"
+@pytest.mark.parametrize("source", [BY_THE_CLOCK, BY_TRIO, BY_A_SLEEP], ids=["clock", "trio", "sleep"])
+def test_a_deadline_that_cannot_be_held_parks_before_the_script_hears_of_it(scripts, source):
+    outcome, _ = run(scripts, FREED_AT_THE_END + source)
+    assert (outcome.code, outcome.stdout) == (PARKED, ""), outcome.stderr

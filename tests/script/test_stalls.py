@@ -9,6 +9,12 @@ import pytest
 from lookahead.core.messages import Granted, Part
 from lookahead.script.boundary import stalls
 from lookahead.script.boundary.slot_waits import SlotWaits
+from lookahead.script.threads.strands import Strand
+
+
+def over(link, **more):
+    steps = Mock(detached=False, **{"strands.current.return_value": Strand(0)})
+    return SimpleNamespace(link=link, is_local=False, may_hold_up=True, steps=steps, **more)
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
@@ -21,7 +27,7 @@ def gateway(request, monkeypatch):
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
     monkeypatch.setattr(stalls, "_unanswered_at", float("-inf"))
     monkeypatch.setattr(stalls, "_signal", Mock())
-    return SimpleNamespace(link=link, is_local=False, steps=Mock(detached=False), owed=request.param, on_timer=Mock())
+    return over(link, owed=request.param, on_timer=Mock())
 
 
 def test_an_alarm_rings_or_is_set_again_before_the_script_goes_on(gateway):
@@ -71,6 +77,4 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
             inbox.append(Part(key, 0, b"7", True))
 
     link = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({}))  # Another thread has a call in flight.
-    assert stalls.outwait(
-        SimpleNamespace(link=link, is_local=False, steps=Mock(detached=False)), 1e5, lambda more: more == 7
-    )
+    assert stalls.outwait(over(link), 1e5, lambda more: more == 7)

@@ -12,6 +12,9 @@ DOUBT = "doubt."
 LOST_RECORD = f"{DOUBT}store"
 """The key of a run that may have gone further than its record, since the cluster's store has gone back in time."""
 
+DEADLINE = "deadline."
+"""Before a line: the key of a park at a deadline that lost time may have used up."""
+
 OUTPUT = "output"
 """The key of a park at output that differs on replay. Settled, the run goes on with what it prints now."""
 
@@ -38,7 +41,7 @@ def remedy(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
         words = (flag, "--", run_id) if run_id.startswith("-") else (run_id, flag)
         return f"\n  {join(['lookahead', 'settle', *options, *words])}    # {comment}"
 
-    if park.key.startswith(DOUBT) or park.key == OUTPUT:
+    if park.key.startswith((DOUBT, DEADLINE)) or park.key == OUTPUT:
         return "\nIf that is harmless, or you have put it right, run:" + command("--not-done", "Go on.")
     not_done = command("--not-done", "Make it again.")
     if not park.key.startswith(("effect.", "step.", "committed.", "outlasts.")):

@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Mapping
 
+from lookahead.core.identity import OF_PROCESS
 from lookahead.core.messages import LEAST_DELAY
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.interfaces import FlightOwner
@@ -35,7 +36,9 @@ class Delays:
     def list(self, keys: str) -> bytes:
         """Give a line for each of these calls that has waited: its key, and how long ago its three times were."""
         now = time.time()
-        found = ((key, times) for key in keys.split() if (times := self._times(key)))
+        ends = tuple(f"-{key.removeprefix(OF_PROCESS)}" for key in keys.split() if key.startswith(OF_PROCESS))
+        workers = {key for key in (*self._calls, *self._ended) if key.endswith(ends)} if ends else ()
+        found = ((key, times) for key in (*keys.split(), *workers) if (times := self._times(key)))
         return "".join(f"\n{key} " + " ".join(f"{now - at:f}" for at in times) for key, times in found).encode()
 
     def _times(self, key: str) -> tuple[float, float, float] | None:

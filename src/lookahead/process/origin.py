@@ -14,10 +14,20 @@ from types import CodeType, FrameType
 from lookahead.process import late_threads
 from lookahead.process.threads import RLock, get_ident, start_new_thread
 
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from typing import Any
+
+Place = tuple[str, int, int, int, int]
+"""A file, and an instruction's first line, last line, first column and last column."""
+
+_places: dict[tuple[int, int], tuple[Place, CodeType]] = {}  # By address: a code's own hash reads it all.
 relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
 _looking = RLock()
 _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")
 _COROUTINE, RESUMABLE = 0x80, 0x2A0  # Flags of code. The second is for generators of both kinds too.
+_OPTIMIZED = 0x1  # The flag of a function's code.
+_UNSHARED = 3  # References to `f_locals` that only its frame and its reader hold.
 _BUNDLED = os.path.join(_LIBRARIES[1], "bench", "workloads")
 
 # What these do on the way to an answer, such as running `uname` or caching bytecode, is safe to repeat.
@@ -85,6 +95,39 @@ def users_frame() -> FrameType | None:
     while frame and not is_users(frame.f_code.co_filename):
         frame = frame.f_back
     return frame
+
+
+def place(frame: FrameType) -> Place:
+    code, offset = frame.f_code, frame.f_lasti
+    if (known := _places.get(key := (object.__hash__(code), offset))) is None:
+        first, last, start, end = (number or 0 for number in _positions(code)[offset // 2])
+        known = _places[key] = (code.co_filename, first, last, start, end), code
+    return known[0]
+
+
+def places(frame: FrameType | None, most: int) -> tuple[Place, ...]:
+    """Return where the innermost of the user's functions stand, from this frame outwards."""
+    found: list[Place] = []
+    while frame and len(found) < most:
+        if is_users(frame.f_code.co_filename):
+            found.append(place(frame))
+        frame = frame.f_back
+    return tuple(found)
+
+
+def variables(frame: FrameType) -> dict[str, Any]:
+    """Return a frame's local variables. Before Python 3.13, `f_locals` would keep their present values alive."""
+    if not frame.f_code.co_flags & _OPTIMIZED:
+        return frame.f_locals
+    found = dict(snapshot := frame.f_locals)
+    if type(snapshot) is dict and not frame.f_trace and sys.getrefcount(snapshot) <= _UNSHARED:
+        snapshot.clear()
+    return found
+
+
+def names_in(code: CodeType) -> set[str]:
+    """Return the globals and attributes that this code names, with the functions that it defines."""
+    return set(code.co_names).union(*(names_in(inner) for inner in code.co_consts if type(inner) is CodeType))
 
 
 def library_call() -> FrameType | None:
@@ -169,5 +212,5 @@ def stack() -> str:
 
 
 @lru_cache(256)
-def _positions(code: CodeType) -> tuple[object, ...]:
+def _positions(code: CodeType) -> tuple[tuple[int | None, ...], ...]:
     return tuple(code.co_positions())

@@ -19,9 +19,9 @@ from _contextvars import ContextVar
 from _weakref import ref
 from time import monotonic
 
-from lookahead.process.threads import RLock
+from lookahead.process.threads import RLock, are_green
 from lookahead.record import trail
-from lookahead.script.boundary import second_tries, stalls, transfers
+from lookahead.script.boundary import deadlines, second_tries, stalls, transfers
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -87,14 +87,15 @@ class Overdue:
     def __init__(self, gateway: stalls.Gateway, watch_clocks: Callable[[], None], has_quotas: bool) -> None:
         """`watch_clocks` makes the clocks call `read_clock` again, if a busy loop has had them stop."""
         self._gateway, self._watch_clocks, self._lock = gateway, watch_clocks, RLock()
-        self.hears_clocks = has_quotas or not gateway.is_local
-        gateway.on_timer = self.timer_rang
-        self._tries = second_tries.SecondTries(gateway.steps)
+        self.hears_clocks = gateway.may_hold_up = has_quotas or not gateway.is_local
+        self._tries, self.deadlines = second_tries.SecondTries(gateway.steps), deadlines.Deadlines(gateway)
+        gateway.on_timer, gateway.on_period = self.timer_rang, self._period_ended
         self._answered_at = -_NEVER
         # These are by the name of the strand whose side effects are in doubt. The main one stands for all.
         self._questions: dict[int, list[tuple[stalls.Question, _Effect]]] = {}
         self._stalled: dict[int, _Effect] = {}
         self._has_doubted, self._doubt = False, 0
+        self._has_paced = False  # A loop's timed wait has run out, though a call had waited for a slot.
         self._equals: dict[str, ref[_Equals]] = {}  # By what they ask for.
 
     def wait(self, block: Callable[..., None], *args: Any) -> None:
@@ -103,11 +104,15 @@ class Overdue:
         if effect:
             effect.began = began
             waiting.add(effect)
+        if effect or self.deadlines.are_any:
             self._watch_clocks()
         self._tries.note_wait(is_waiting=True)
         try:
-            block(*args)
-        except BaseException:  # A signal's handler, or a timeout of gevent's.
+            stalls.with_alarm_held(self._gateway, block, *args)
+            self.deadlines.answered_at = monotonic()
+        except BaseException as error:  # A signal's handler, or a timeout of gevent's.
+            if are_green() and type(error).__name__ == "Timeout":
+                self.deadlines.cut_short(self._gateway.steps.strands.current().name, "", is_timed=True)
             if effect:
                 self.gave_up(effect.step)
             raise
@@ -141,6 +146,10 @@ class Overdue:
         for effect in self._unanswered():
             is_for_supervisor = not (effect.supervisors - {effect.strand.name}).isdisjoint(timer.lineage[-1:])
             self._ask(_MAIN if is_for_supervisor else timer.name, effect)
+
+    def _period_ended(self) -> None:
+        self._has_paced = True
+        self._tries.read_clock()
 
     def gave_up(self, request: trail.Step) -> None:
         """The script has stopped waiting for this step."""
@@ -222,23 +231,16 @@ class Overdue:
             return False
         if since == second_tries.EARLIER_ATTEMPT or transfers.any_since(since):
             return True
-        return bool(self._await(stalls.Question(self._gateway, monotonic() - since)))
+        return bool(stalls.Question(self._gateway, monotonic() - since).wait())
 
     def _has_queued(self, since: float) -> bool:
-        """Tell whether a side effect has had to wait for its quota since that time."""
-        effects = [
-            call for call in self._gateway.link.slot_waits.covered(_MAIN, since) if call.key.startswith("effect.")
-        ]
+        """Tell whether a side effect has had to wait for its quota since that time, in a script that minds the time."""
+        if not (self._has_paced or self.deadlines.may_be_any()):
+            return False
+        effects = [call for call in self._gateway.link.slot_waits.covered(_MAIN, since) if call.is_effect]
         if effects:
-            self._await(stalls.Question(self._gateway, 0.0, effects))
-        return any(min(call.left, call.ended, monotonic()) - call.needed >= _QUIET for call in effects)
-
-    def _await(self, question: stalls.Question) -> float:
-        try:
-            self._gateway.link.wait(question.is_answered)
-        finally:
-            owed = question.close()
-        return owed
+            stalls.Question(self._gateway, 0.0, effects).wait()
+        return any(call.waited() >= _QUIET for call in effects)
 
     # Asking the gateway.
 

@@ -1,52 +1,48 @@
-"""Tells a timed wait that paces a loop, as in `while wait(jobs, 1).not_done: renew()`, from one that is a deadline.
+"""Tells a timed wait that paces a loop, as in `while not done.wait(1): renew()`, from one that is a deadline.
 
 Such a loop gives nothing up when its wait runs out, but does its chores and waits for the same thing again.
 """
 
 from __future__ import annotations
 
+import ast
 from functools import lru_cache
 
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from types import CodeType
+from lookahead.process.origin import Place
+from lookahead.script.boundary import flow
+
+_RETURNING = "wait", "join", "acquire", "poll"  # Other waits raise as they run out.
+
+
+def is_period(place: Place, births: list[Place]) -> bool:
+    """`births` are the places that have set the delayed calls going. A loop that starts its own work is retrying it."""
+    lines = _lines_of_retry(place)
+    return lines is not None and not any(file == place[0] and line in lines for file, line, *_ in births)
 
 
 @lru_cache(256)
-def is_period(code: CodeType, offset: int) -> bool:
-    """Tell whether the call at this offset is in a `while` loop that tests what it waits for, and never replaces that.
+def _lines_of_retry(place: Place) -> range | None:
+    """Return the lines that could start what the wait is for anew, or None if running out can end its loop."""
+    path = flow.path_to(place)
+    loop = flow.loop_of(path)
+    if not loop or not (isinstance(loop, ast.While) or flow.name_of(loop.iter) == "count"):
+        return None
+    turn = flow.Turn(path, _judge, has_raised=flow.name_of(path[0]) not in _RETURNING)
+    before = loop.body[: next((n for n, statement in enumerate(loop.body) if statement in path), 0)]
+    if flow.AGAIN not in turn.ways or flow.NEXT not in turn.run(before) or _calls(getattr(path[0], "func", loop)):
+        return None
+    awaited, tested = flow.read_by(path[0]), flow.read_by(loop.test) if isinstance(loop, ast.While) else set()
+    if (flow.changed_by(turn.passed) & tested | flow.stored_by(turn.passed) & awaited) - turn.results:
+        return None
+    own = flow.stored_by([loop]) | flow.changed_by(turn.passed)
+    if any(flow.read_by(test) & own or not _calls(test) for test in turn.open_exits):
+        return None  # It may only ask something else, as in `if stop.is_set(): break`.
+    return range(0) if awaited & tested else range(loop.lineno, (loop.end_lineno or 0) + 1)
 
-    Other waits than `wait` and `join` raise as they run out, or take something each time. This reads the source file.
-    """
-    import ast
 
-    def names(tree: ast.AST) -> set[str]:
-        """Return the variables and attributes that it reads, other than functions."""
-        skipped = {node.func for node in ast.walk(tree) if isinstance(node, ast.Call)}
-        skipped |= {node.value for node in ast.walk(tree) if isinstance(node, ast.Attribute) and node not in skipped}
-        return {ast.unparse(node) for node in variables(tree, ast.Load) - skipped}
+def _calls(tree: ast.AST) -> bool:
+    return any(isinstance(node, ast.Call) for node in ast.walk(tree))
 
-    def variables(tree: ast.AST, use: type) -> set[ast.expr]:
-        return {node for node in ast.walk(tree) if isinstance(node, ast.Name | ast.Attribute) and type(node.ctx) is use}
 
-    _, last_line, _, end = list(code.co_positions())[offset // 2]
-    try:
-        with open(code.co_filename, "rb") as file:
-            module = ast.parse(file.read())
-    except (OSError, SyntaxError, SystemError, ValueError, RecursionError):
-        return False
-    parents = {child: node for node in ast.walk(module) for child in ast.iter_child_nodes(node)}
-    calls = (node for node in parents if isinstance(node, ast.Call))
-    path: list[ast.AST] = [call for call in calls if (call.end_lineno, call.end_col_offset) == (last_line, end)]
-    while path and not isinstance(path[-1], ast.While | ast.FunctionDef | ast.AsyncFunctionDef | ast.Module):
-        path.append(parents[path[-1]])
-    if not (path and isinstance(loop := path[-1], ast.While)):
-        return False
-    if not (isinstance(path[0], ast.Call) and ast.unparse(path[0].func).rpartition(".")[2] in ("wait", "join")):
-        return False
-    if any(isinstance(node, ast.Break | ast.Return | ast.Raise) for node in ast.walk(loop)):
-        return False
-    own = {name for node in path if isinstance(node, ast.Assign | ast.NamedExpr) for name in variables(node, ast.Store)}
-    replaced = set(map(ast.unparse, variables(loop, ast.Store) - own))
-    awaited, tested = names(path[0]), names(loop.test)
-    return bool(awaited & tested) and replaced.isdisjoint(awaited | tested)
+def _judge(turn: flow.Turn, test: ast.expr) -> bool | None:
+    return False if turn.is_result(test) else None

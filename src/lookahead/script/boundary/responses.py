@@ -319,6 +319,8 @@ class Response:
             if self._is_given_up or self._is_over or self._steps.detached:
                 return
             parts.overdue.gave_up(self._step)
+            is_timed = bool(self._line and 0 < self._line.deadline <= monotonic())
+            parts.overdue.deadlines.cut_short(0, self._step.key, is_timed)
             self._is_given_up = True
             is_awaited = not self._taken or (self._reader and not (self._line and self._line.is_read_ahead))
             if self._effect and is_awaited and self._request.method not in _POLLS:

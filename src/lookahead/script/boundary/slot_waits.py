@@ -31,24 +31,34 @@ _MEMORY = 600.0  # Seconds for which a strand with no call under way is remember
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "ended", "key", "left", "made", "maker_began", "makers", "needed"
+    __slots__ = "born", "ended", "key", "left", "made", "maker_began", "makers", "needed"
 
     def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
         self.key, self.needed, self.ended = key, monotonic(), inf
         self.left = self.needed if key else inf
         self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
+        self.born = strand.born
+
+    @property
+    def is_effect(self) -> bool:
+        return self.key.startswith("effect.")
+
+    def waited(self) -> float:
+        return min(self.left, self.ended, monotonic()) - self.needed
 
 
 class SlotWaits:
     def __init__(self, open_keys: Container[str]) -> None:
         self._open_keys, self._count = open_keys, count(1)
         self._by_strand: dict[int, list[Times]] = {}
+        self.last_began = -inf
 
     def begin(self, strand: Strand, key: str = "") -> Times:
         if not next(self._count) % _MOST_ENDED:
             self._sweep()
         times = Times(key, strand)
+        self.last_began = times.needed
         for name in {0, strand.name, *strand.lineage}:
             self._by_strand.setdefault(name, []).append(times)
         return times
@@ -93,14 +103,17 @@ def ahead_in_pool(calls: list[Times], own: list[Times], jobs: list[Any]) -> list
     return [*{*own, *(call for call in calls if call.left < began)}]
 
 
-def learn(calls: list[Times], answer: list[bytes]) -> None:
-    """Take in what `gateway.delays` says of those calls that it has held back."""
-    by_key, now = {call.key.encode(): call for call in calls}, monotonic()
+def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times]:
+    """Take in what `gateway.delays` says of those calls that it has held back. Return those of the strand's workers."""
+    by_key, now, workers = {call.key.encode(): call for call in calls}, monotonic(), []
     for call in calls:
         call.left = min(call.left, now) if call.key else call.left  # Another gateway may have sent it since.
     for key, *ages in map(bytes.split, answer):
+        if key not in by_key:
+            workers.append(by_key.setdefault(key, Times(key.decode(), strand)))
         call = by_key[key]
         call.needed, call.left, call.ended = (now - float(age) for age in ages)
+    return workers
 
 
 def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Times]) -> float:
@@ -112,9 +125,14 @@ def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Ti
     timed = [call for call in awaited if call.ended == inf] or [call for call in calls if call.ended == inf]
     if any(now - call.left >= seconds + max(0.0, since - call.needed) for call in timed):
         return 0.0
-    lost = _longest_chain([call for call in calls if call.ended >= since], now)
-    owed = since + seconds + lost - now
-    return max(min(owed, seconds), LEAST_DELAY) if lost and owed > 0 else 0.0
+    waited = lost(calls, since)
+    owed = since + seconds + waited - now
+    return max(min(owed, seconds), LEAST_DELAY) if waited and owed > 0 else 0.0
+
+
+def lost(calls: list[Times], since: float) -> float:
+    """Return the most that any chain of these calls has waited, of those that had not ended by that time."""
+    return _longest_chain([call for call in calls if call.ended >= since], monotonic())
 
 
 def _longest_chain(calls: list[Times], now: float) -> float:

@@ -37,11 +37,14 @@ def any_since(since: float) -> bool:
     return any(ended > since and monotonic() - began >= _SHORTEST for began, ended in _spans.copy())
 
 
-def time_owed(seconds: float, since: float) -> float:
-    """Return for how much longer a timer of this length has to run, if it was set at the time `since`."""
-    if not _spans or seconds <= 0:
-        return 0.0
+def seconds_since(since: float) -> float:
+    """Return for how long transfers have been under way since that time."""
     now = monotonic()
     spans = [(began, min(ended, now)) for began, ended in _spans.copy() if ended > since and now - began >= _SHORTEST]
-    stopped = sum(ended - max(began, since) for began, ended in spans)
-    return max(0.0, since + seconds + stopped - now) if stopped else 0.0
+    return sum(ended - max(began, since) for began, ended in spans)
+
+
+def time_owed(seconds: float, since: float) -> float:
+    """Return for how much longer a timer of this length has to run, if it was set at the time `since`."""
+    stopped = seconds_since(since) if _spans and seconds > 0 else 0.0
+    return max(0.0, since + seconds + stopped - monotonic()) if stopped else 0.0

@@ -124,8 +124,16 @@ class _Clock:
         if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
         is_heard = self._recorder.overdue.hears_clocks and self.thread is not None
-        if is_heard and series in (self._script, self._loop) and self._name not in _CPU_CLOCKS:
-            self._recorder.overdue.read_clock()
+        if not (is_heard and series in (self._script, self._loop)) or self._name in _CPU_CLOCKS:
+            return self._read_series(series, caller)
+        self._recorder.overdue.read_clock()
+        now, reading = self._real() + self._offset, self._read_series(series, caller)
+        self._recorder.overdue.deadlines.check(reading, max(0, now - reading) / 1e9, self._name == "calendar")
+        if self._recorder.overdue.deadlines.is_at_stake:
+            self._busy_caller = _NOBODY
+        return reading
+
+    def _read_series(self, series: _Series, caller: object) -> int:
         if get_ident() != self.thread:
             return self._read_elsewhere(series)
         if series.count == _SINGLE_READINGS:

@@ -49,13 +49,17 @@ def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, 
             order.baton.rest()
             is_taken = acquire(blocking, timeout)
             if blocking and not is_taken and forever is not None:  # A semaphore's wait has been held already.
-                is_taken = stalls.outwait(gateway, timeout, partial(acquire, True))
+                is_taken = stalls.outwait(gateway, timeout, partial(acquire, True), subject=_lock_of(acquire))
     finally:
         order.leave(wait)
     if is_tried:
         steps.readings.note("taken", is_taken)
     order.note_lock(wait, scope.replaying) if is_taken else woke(steps, is_new=True)
     return is_taken
+
+
+def _lock_of(acquire: Any) -> object:
+    return acquire.args[0] if type(acquire) is partial else getattr(acquire, "__self__", None)
 
 
 def _take_turn_at_pool(acquire: Callable[[], bool]) -> bool | None:

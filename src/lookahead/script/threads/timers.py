@@ -8,9 +8,10 @@ from __future__ import annotations
 import sys
 from contextvars import copy_context
 from functools import partial
+from time import monotonic
 
-from lookahead.process.origin import is_users
-from lookahead.script.boundary import stalls
+from lookahead.process.origin import is_users, place
+from lookahead.script.boundary import awaited, stalls
 from lookahead.script.patches import wrap
 from lookahead.transport import in_own_transport
 
@@ -30,6 +31,13 @@ _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers
 
 def install(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any) -> None:
     _order(steps, gateway, waits, asyncio, asyncio.BaseEventLoop, "call_at")
+    steps.strands.keep_originals(asyncio.futures, "_chain_future")
+
+    @wrap(asyncio.futures, "_chain_future")
+    def _(chain: Any, source: Any, destination: Any) -> None:
+        chain(source, destination)
+        if asyncio.isfuture(destination):
+            setattr(destination, awaited.SOURCE, source)
 
 
 def install_on_uvloop(steps: Steps, gateway: stalls.Gateway, waits: Waits, kind_of_loop: Any) -> None:
@@ -45,8 +53,10 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         if setter == "call_later":
             call_at, when = partial(_after, call_at, when), loop.time() + when
         if not steps.detached and stalls.is_timeout(callback, partial(_maker, sys._getframe(2), False, _GO_BETWEENS)):
-            is_aiohttps = getattr(callback, "__qualname__", "") == stalls.AIOHTTPS
-            call_at = partial(_unless_stalled, gateway, None if is_aiohttps else strand, call_at)
+            runs_on = getattr(callback, "__qualname__", "") == stalls.AIOHTTPS or awaited.sets_itself(callback)
+            call_at = partial(_unless_stalled, gateway, None if runs_on else strand, call_at)
+        elif not steps.detached and strand.is_task and _is_only_a_sleep(strand.made()):
+            call_at = partial(_unless_in_race, gateway, strand, call_at)
         maker = "" if steps.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         is_new = not (maker or steps.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
@@ -58,6 +68,7 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
 
         def ring() -> None:
             waits.happens()
+            gateway.rang_at = monotonic()
             callback(*args)
 
         fire = partial(in_turn, steps, loop, ticks, lambda: handle.cancelled(), ring)
@@ -74,6 +85,7 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
             return job
         wait = scope.number, strand.name, "job", strand.next("job", scope.number)
         ticks, given = steps.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
+        setattr(given, awaited.SOURCE, job)
         give = partial(asyncio.futures._copy_future_state, job, given)
         job.add_done_callback(lambda _: in_turn(steps, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
@@ -96,6 +108,27 @@ def _unless_stalled(
 ) -> Any:
     seconds, act = max(0.0, when - loop.time()), partial(callback, *args)
     fire = partial(stalls.go_off, gateway, loop, seconds, lambda: handle.cancelled(), act, setter, stalls.place())
+    handle: Any = call_at(loop, when, fire, context=context)
+    return handle
+
+
+def _is_only_a_sleep(task: Any) -> bool:
+    return getattr(task and task.get_coro(), "__qualname__", "") == "sleep"
+
+
+def _unless_in_race(
+    gateway: stalls.Gateway, own: Strand, call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any
+) -> Any:
+    """A task that only sleeps is a timeout of its maker's, if that waits for it or for others, whichever ends first."""
+    seconds, act = max(0.0, when - loop.time()), partial(callback, *args)
+
+    def fire() -> None:
+        maker = own.maker()
+        if maker and maker.is_task and (task := maker.made()) and (frame := awaited.race_of(task, own.made())):
+            stalls.go_off(gateway, loop, seconds, handle.cancelled, act, maker, place(frame))
+        else:
+            act()
+
     handle: Any = call_at(loop, when, fire, context=context)
     return handle
 

@@ -1,0 +1,142 @@
+"""Parks a script that is about to find a deadline passed only because of the time that the runtime has cost it.
+
+A clock cannot be held, since its readings go to servers too. So `comparisons` works out what the script will decide by
+a reading, and again for a reading that is earlier by the time lost since the deadline was set. If the two differ, the
+run parks before the script has the reading. So it does before a timer that cannot be held cuts a delayed call short.
+"""
+
+from __future__ import annotations
+
+import sys
+from time import monotonic
+
+from lookahead.core.parking import DEADLINE
+from lookahead.process import origin
+from lookahead.script.boundary import slot_waits, stalls, transfers
+from lookahead.script.files import signals
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from types import FrameType
+
+    from lookahead.script.boundary.comparisons import Decisions
+
+_LEAST = 0.5  # Seconds. Any run may be so much later than another.
+_AT_ONCE = 0.25
+_MOST_LEVELS = 3  # Of the functions through which a reading may be returned before it is kept.
+_REASON = (
+    "a deadline by the clock has passed here, and may not have without the {:.1f} s that the script lost to a quota, a "
+    "budget, a stall or a move. If you go on, the script takes it as missed, now and whenever it comes to this line. "
+    "A timeout of the HTTP client's, asyncio's or a future's leaves that time out."
+)
+_CUT_SHORT = (
+    "a timer has cut a call short that had lost {:.1f} s to a quota, a budget or a stall, and might have been in time. "
+    "If you go on, the script waits for that call again, and such timers park it no more."
+)
+
+
+class Deadlines:
+    def __init__(self, gateway: stalls.Gateway) -> None:
+        self._gateway, self._steps = gateway, gateway.steps
+        self.are_any = False  # One has been compared with a reading.
+        self.is_at_stake = False  # The last such was set before a wait, so even a busy loop's readings are heard.
+        self.answered_at = -float("inf")  # When a wait for the gateway last ended.
+        self._first: float | None = None
+        self._harmless: set[tuple[origin.Place, ...]] = set()
+        self._latest: dict[tuple[origin.Place, ...], float] = {}  # When a clock was last read at each place.
+        self._restart = -float("inf"), 0.0  # When the last replayed reading was taken, and how old it was on replay.
+
+    def check(self, nanoseconds: int, age: float, is_calendar: bool) -> None:
+        """The script's own code is about to get this reading. One with an `age` is replayed."""
+        if self._steps.detached or not (frame := origin.users_frame()):
+            return
+        now, places = monotonic() - age, origin.places(frame, _MOST_LEVELS)
+        if age and not self._gateway.is_local:
+            self._restart = now, age
+        if self._first is None:
+            self._first = now
+        elif not age and places not in self._harmless and self._may_have_lost(self._first):
+            with self._steps.quiet:
+                from lookahead.script.boundary.comparisons import decisions_at
+
+                decisions = decisions_at(places)
+            if not decisions.are_any:
+                self._harmless.add(places)
+            elif not stalls.is_amid_message(frame):
+                self._judge(decisions, frame, nanoseconds, is_calendar)
+        self._steps.strands.current().looks[places] = self._latest[places] = now
+
+    def cut_short(self, strand: int, key: str, is_timed: bool) -> None:
+        """The script is about to hang up on the call with this key, or on all of this strand's.
+
+        It `is_timed` if a timer of trio's or gevent's has done that. A sleep that has just ended may be one too.
+        """
+        gateway, now = self._gateway, monotonic()
+        is_explained = now - max(self.answered_at, stalls.last_went_off()) < _LEAST or signals.heard
+        if not (is_timed or (now - gateway.rang_at < _AT_ONCE and not is_explained)) or not gateway.may_hold_up:
+            return
+        calls = [call for call in gateway.link.slot_waits.covered(strand, now) if key in ("", call.key)]
+        seconds = now - min((call.needed for call in calls), default=now)
+        if seconds < _LEAST or DEADLINE in self._steps.settled or stalls.is_amid_message(sys._getframe()):
+            return
+        is_read = not any(call.is_effect for call in calls)  # `overdue` has the stalls of the others.
+        stalled = stalls.Question(gateway, seconds * (is_read and stalls.is_in_doubt(gateway, seconds)), calls).wait()
+        if (lost := stalled + slot_waits.lost(calls, now)) >= _LEAST:
+            self._steps.park(_CUT_SHORT.format(lost), origin.line(), DEADLINE)
+
+    def may_be_any(self) -> bool:
+        """Tell whether the script may have compared any of its readings, if only to keep a pace."""
+        with self._steps.quiet:
+            from lookahead.script.boundary.comparisons import decisions_at
+
+            return any(decisions_at(places).may_be_any for places in self._latest.copy())
+
+    def _judge(self, decisions: Decisions, frame: FrameType, nanoseconds: int, is_calendar: bool) -> None:
+        from lookahead.script.boundary.comparisons import Unknown
+
+        def hangs_on(seconds: float) -> bool:
+            try:
+                with self._steps.quiet:
+                    earlier = decisions.at(frame, nanoseconds - round(seconds * 1e9), is_calendar)
+                    return earlier != decisions.at(frame, nanoseconds, is_calendar)
+            except Unknown:
+                return set_at is not None
+
+        strand = self._steps.strands.current()
+        set_at = self._set_at(decisions, strand.looks) or self._set_at(decisions, self._latest)
+        since = set_at or self._first or 0.0
+        self.are_any, self.is_at_stake = True, self._may_have_lost(since)
+        if decisions.is_timeout and set_at:
+            strand.deadline = set_at, monotonic()
+        if not (self.is_at_stake and hangs_on(monotonic() - since)):
+            return
+        line = origin.line()
+        if DEADLINE + line not in self._steps.settled and (lost := self._lost(since)) >= _LEAST and hangs_on(lost):
+            self._steps.park(_REASON.format(lost), line, DEADLINE + line)
+
+    def _set_at(self, decisions: Decisions, looks: dict[tuple[origin.Place, ...], float]) -> float | None:
+        """Return the time of the reading from which the deadline was computed, if its variable's name shows that."""
+        from lookahead.script.boundary.comparisons import decisions_at
+
+        latest: dict[str, float] = {}
+        with self._steps.quiet:
+            for places, at in looks.copy().items():
+                for name in decisions_at(places).kept_as & decisions.compared_with:
+                    latest[name] = max(at, latest.get(name, at))
+        return min(latest.values(), default=None)
+
+    def _may_have_lost(self, since: float) -> bool:
+        if monotonic() - since < _LEAST:
+            return False
+        link = self._gateway.link
+        has_waited = link.waiting or link.inboxes or max(link.waited_long_at, link.slot_waits.last_began) > since
+        return bool(has_waited) or since <= self._restart[0] or transfers.any_since(since)
+
+    def _lost(self, since: float) -> float:
+        """Return the most that the runtime can have cost this strand since then, or the run if it has made no call."""
+        gateway, seconds = self._gateway, monotonic() - since
+        covered = gateway.link.slot_waits.covered
+        calls = covered(self._steps.strands.current().name, since) or covered(0, since)
+        stalled = stalls.Question(gateway, seconds * stalls.is_in_doubt(gateway, seconds), calls).wait()
+        restart = self._restart[1] if since <= self._restart[0] else 0.0
+        return min(seconds, stalled + restart + transfers.seconds_since(since) + slot_waits.lost(calls, since))
