@@ -1,8 +1,8 @@
-# Data variable taken for secret
+# A variable that holds data is taken for a secret
 
-- **Found by:** A model that tried the docs' limits
-- **How it showed:** A run archives the object that $OBJECT_KEY names, and is killed. It is resumed with another value. Replay leaves the archiving out, and the run deletes an object that was never archived, with exit code 0. A variable that holds data, has KEY or TOKEN in its name, and changes before the resume. The control calls it OBJECT_NAME, and parks.
-- **Cause:** record/private.py, `is_named_as_secret`, and script/boundary/rotation.py, `comparable`, replace the value by its name anywhere in a request, even in a side effect's body and if it looks nothing like a key.
-- **Fix:** None yet. There was no time for an attempt.
-- **Test:** `tests/reproductions/exemptions/data_variable_taken_for_secret.py`, expected to fail.
-- **Cost:** None measured.
+- **Found by:** A model that read what the docs admit
+- **How it showed:** A run archived the object in `$OBJECT_KEY`, was resumed with another value, and deleted an object that it had never archived.
+- **Cause:** A variable with KEY or TOKEN in its name was compared by that name, anywhere in a request, a command or a statement.
+- **Fix:** The live run notes a digest of each such variable whose value a comparison leaves out. A resume or retry with another value parks before the script starts, and one settlement gets past that. See [changed-secrets.md](../changed-secrets.md).
+- **Test:** `tests/script/test_private.py`, and the script in `tests/reproductions/exemptions`.
+- **Cost:** One park, after a key is replaced whose variable does not declare it as one.

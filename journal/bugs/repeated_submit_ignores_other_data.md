@@ -1,8 +1,8 @@
-# A repeated submit ignores other data
+# A repeated submit with other data gave the first run's result
 
-- **Found by:** A model that read the docs' limits
-- **How it showed:** It gives the first run's result, with exit code 0.
-- **Cause:** Only Python files are compared, so that a growing log does not turn a safe repeat into a conflict.
-- **Fix:** None yet. Comparing every file would refuse those repeats. Comparing the files that the run has read is the next thing to try.
-- **Test:** `tests/client/test_api.py`: test_a_repeated_submit_with_other_data_does_not_give_the_old_result, expected to fail.
-- **Cost:** None measured.
+- **Found by:** A model that read what the docs admit
+- **How it showed:** `submit --run-id` exited with 0 and printed the old answer, after a data file or an `--env` value had changed.
+- **Cause:** Only Python files were compared, since a folder may hold a growing log.
+- **Fix:** `gateway/resubmits.py` compares the two folders and environments, and refuses before anything changes. It passes over the run's own fetched files, declared credentials, and new or longer files that the code does not speak of.
+- **Test:** `tests/client/test_resubmits.py`.
+- **Cost:** A repeat with a changed folder reads both folders.

@@ -1,8 +1,8 @@
-# Rotated key in tool argument parks for good
+# A rotated key in a tool's argument parks a run for good
 
 - **Found by:** A model that tested teams
-- **How it showed:** A team rotates a key that its script passes to a tool: the run's next resume parks, and cannot be settled. `notify(os.environ["HOOK_TOKEN"], text)`, where the parameter is not named like a credential (`key`, `dsn` and `webhook` are not). Then `key set`, and a lost runner.
-- **Cause:** record/arguments.py, `Describer.call`, digests a tool's arguments by value. `Describer.crossing` first replaces secrets by their names.
-- **Fix:** None yet. There was no time for an attempt.
-- **Test:** `tests/reproductions/teams/rotated_key_in_tool_argument_parks_for_good.py`, expected to fail.
+- **How it showed:** The park showed two equal lines, and could not be settled.
+- **Cause:** A tool's arguments were compared by value, and all other steps by the names of secrets.
+- **Fix:** Tools are compared as other steps are. A run that an earlier release began still compares values.
+- **Test:** `tests/script/test_private.py`, and the script in `tests/reproductions/teams`.
 - **Cost:** None measured.

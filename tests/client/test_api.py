@@ -161,10 +161,9 @@ def test_an_option_of_the_wrong_type_is_a_usage_error(cluster, scripts, option, 
         Client(cluster.config).submit(scripts.write(""), **option)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python files are compared")
 def test_a_repeated_submit_with_other_data_does_not_give_the_old_result(cluster, scripts):
     script = scripts.write("print(open('city.txt').read())")
     for city in "Oslo", "Lima":
         script.with_name("city.txt").write_text(city)
         outcome = scripts.cli("submit", "--cluster", cluster.config, "--wait", "--run-id", "other-data", script)
-    assert outcome[:2] != (0, "Oslo\n")
+    assert outcome.code and not outcome.stdout and "another city.txt" in outcome.stderr

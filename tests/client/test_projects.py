@@ -114,6 +114,10 @@ def test_a_lock_decides_the_version_and_an_edit_installs_nothing(write, submit, 
         {"requirements.txt": "# All of it.\n-r needs/base.txt\n", "needs/base.txt": "greeting \\\n >=1  # Why.\n"},
         {"requirements.txt": "greeting\n-c limits.txt", "limits.txt": "greeting<2"},
         {"requirements.txt": "-e .[maps]", "pyproject.toml": PYPROJECT.format("")},
+        {
+            "requirements.txt": "-e .[all]",
+            "pyproject.toml": PYPROJECT.format("").replace("maps =", "all = ['trip-planner[maps]'], maps ="),
+        },
         {"pyproject.toml": "[build-system]", "setup.cfg": "[options]\ninstall_requires =\n  # Why.\n  greeting>=1\n"},
     ],
 )
@@ -259,3 +263,11 @@ def test_what_git_tracks_is_shipped_whatever_it_ignores(write):
     write(dict.fromkeys((*names, "a.py"), "") | {".gitignore": "*.csv\nlists/", ".lookaheadignore": "unwanted.csv"})
     subprocess.run("git init -q && git add -f kept.csv lists/kept.txt unwanted.csv", shell=True, check=True)
     assert {entry.path.decode() for entry in folder.pack("a.py").entries} & {*names} == {*names[:2]}
+
+
+def test_a_module_at_the_top_does_not_take_a_standard_ones_place(write, submit):
+    script = "import own, statistics\nprint(statistics.mean([1, 3]))"
+    write({"pyproject.toml": PYPROJECT.format(""), "statistics.py": "mean = max", "jobs/run.py": script, "own.py": ""})
+    assert "statistics.py would be imported" in submit("jobs/run.py").stderr
+    write({"src/own.py": ""})
+    assert submit("jobs/run.py").stdout == "2\n"

@@ -71,11 +71,10 @@ def test_a_table_is_split_as_its_rows_show(tmp_path, name, text, arg, values):
     [
         (",score\nAnna,1\n", "'Anna' in a column with no name"),
         ("Our cities\n\ncity\nOslo\n", "seems to be a title"),
-        pytest.param(
-            "city,days\nOslo,1\nLima,2\nTotal,3\n",
-            "row 3",
-            marks=pytest.mark.xfail(strict=True, reason="a row of totals looks like any other"),
-        ),
+        ("city,days\nOslo,1\nLima,2\nTotal,3\n", "row 3 .* a row of totals"),
+        ("city;cost\nOslo;1.000,50 kr\nLima;2,25 kr\nSum;1.002,75 kr\n", "row 3 .* a row of totals"),
+        ("city,distance\n,(km)\nOslo,1\n", "row 1 .* a row of units"),
+        ("\ufeffcity,days\nOslo,1\n\ufeffcity,days\nLima,2\n", "row 2 .* names again"),
         ('id\ttext\n1\t"I left.\n2\tI came back."\n', "may enclose a field of several lines"),
         ("a,b;c\n1,2;3\n", "can be split at ',' or at ';'"),
         *((f"Our cities\ncity{mark}days\nOslo{mark}1\n", "begin the file with the columns' names") for mark in ",;\t"),
@@ -84,6 +83,14 @@ def test_a_table_is_split_as_its_rows_show(tmp_path, name, text, arg, values):
 def test_a_table_that_could_be_misread_is_refused(tmp_path, text, message):
     with pytest.raises(UsageError, match=message):
         filled(tmp_path, "r.csv", text)
+
+
+def test_a_firm_named_total_is_data(tmp_path):
+    assert filled(tmp_path, "r.csv", "firm,wells\nEni,1\nTotal,5\n", "{firm}") == [["Eni"], ["Total"]]
+
+
+def test_joined_files_give_the_rows_of_each(tmp_path):
+    assert filled(tmp_path, "r.txt", "\ufeffOslo\n\ufeffLima\n") == [["Oslo"], ["Lima"]]
 
 
 def test_a_prefixed_column_is_a_place_for_the_row(tmp_path):

@@ -16,6 +16,8 @@ LOADS = {
     "a thread": "job = threading.Thread(target=post, args=('/load', {'weights': step})); job.start(); job.join()",
     "http.client": "own = HTTPConnection(URL[7:]); own.request('POST', '/load', json.dumps({'weights': step}))"
     "; own.getresponse().read(); own.close()",
+    "a command": "__import__('subprocess').run(['curl', '--noproxy', '*', '-so/dev/null', URL + '/load', '-d', "
+    "json.dumps({'weights': step})])",
     "a request that the shadow cannot build": "post('/load', {'weights': step, 'after': answers})",
 }
 ASKS = {"route": "ask", "tool": "tool(prefetch=True, quota='model')(lambda text: post('/generate', {'input': text}))"}

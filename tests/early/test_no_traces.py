@@ -99,6 +99,14 @@ def test_stored_guesses_are_deleted_when_the_script_fails_before_it_reaches_them
     assert outcome.code == 1 and provider.stored == {"used"}, outcome.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the provider can delete it")
+def test_a_stored_guess_does_not_stay_at_a_provider_that_refuses_deletions(provider):
+    stores, provider.awaits = provider.answer, lambda: provider.stored
+    provider.answer = lambda request: request.reply({}, 403) if request.command == "DELETE" else stores(request)
+    provider.run(f"json.loads(ask('first'))['missing']\nask('unused', {RESPONSES!r})")
+    assert not provider.stored
+
+
 def test_a_provider_that_is_vouched_to_store_nothing_gets_doubtful_guesses(provider):
     provider.awaits, vouch = lambda: "doubtful" in provider.prompts(), ["--prefetch", "models harmless=store"]
     outcome = provider.run(f"if ask('first') != '{{}}':\n    ask('doubtful', {RESPONSES!r})\nask('sure')", vouch)

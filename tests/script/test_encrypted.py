@@ -65,7 +65,11 @@ def test_a_changed_setting_does_not_rewrite_data_that_held_its_value(attempts, r
     (attempts.cwd / "amounts").write_text("100000 2100000")
     attempts.write(f"import subprocess\ntext = {reading}\nos.remove('amounts')\ntool(note)(1)\ncrash()\nprint(text)")
     assert attempts.run(env={"CRASH": "", "MAX_TOKENS": "100000"}).code == -9
-    assert attempts.finish(env={"MAX_TOKENS": "128000"}) == "100000 2100000\n"
+    resumed = attempts.run(env=(raised := {"MAX_TOKENS": "128000"}))
+    if "subprocess" in reading:  # A command may go by any variable.
+        assert resumed.code == 75
+        resumed = attempts.settle("--not-done", env=raised)
+    assert resumed[:2] == (0, "100000 2100000\n")
 
 
 def test_a_file_is_a_credential_only_if_that_is_what_its_name_calls_it():

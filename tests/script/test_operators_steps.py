@@ -309,7 +309,6 @@ def test_a_local_run_that_ends_by_os_exit_has_its_code(attempts):
     assert json.loads(attempts.cli("show", "r", "--json").stdout)["exit_code"] == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store knows only the code that it exited with")
 def test_a_local_run_whose_handler_exited_at_a_sigterm_is_taken_by_resume(attempts):
     attempts.write("""
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(1)), tool(note)(1)
@@ -317,3 +316,18 @@ def test_a_local_run_whose_handler_exited_at_a_sigterm_is_taken_by_resume(attemp
     """)
     attempts.run(env={"STOP": ""})
     assert attempts.cli("resume", "--wait", "r").code == 0
+
+
+def test_a_park_is_told_though_the_script_has_put_a_file_on_descriptor_2(attempts):
+    attempts.write("os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT), 2), os.system('kill -9 $PPID')")
+    assert attempts.run().code == -9
+    assert "is parked" in attempts.park()
+
+
+def test_a_run_that_raises_after_a_settlement_parks_with_the_same_call_id(attempts):
+    attempts.write("import subprocess\ntool(lambda: subprocess.check_output('kill -9 $PPID', shell=True))()[0]")
+    assert attempts.run().code == -9
+    attempts.park()
+    call_id = json.loads(attempts.cli("show", "r", "--json").stdout)["call_id"]
+    assert "raised IndexError" in attempts.settle("--done").stderr
+    assert call_id and json.loads(attempts.cli("show", "r", "--json").stdout)["call_id"] == call_id

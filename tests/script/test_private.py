@@ -2,6 +2,8 @@
 
 import uuid
 
+import pytest
+
 from lookahead import Client
 from lookahead.record import spool
 
@@ -35,10 +37,10 @@ HOLDS = """
 
 
 def test_it_is_in_no_state_file_and_a_resume_gets_the_new_one(attempts):
-    attempts.write(f"    NAME = 'SERVICE_KEY'{HOLDS}    crash()\n    print(results)")
+    attempts.write(f"    NAME = 'SERVICE_API_KEY'{HOLDS}    crash()\n    print(results)")
     old, other = "sk-" + uuid.uuid4().hex, uuid.uuid4().hex
-    assert attempts.run(env={"CRASH": "", "SERVICE_KEY": old, "OTHER_TOKEN": other}).code == -9
-    now = {"SERVICE_KEY": "rotated", "OTHER_TOKEN": other}
+    assert attempts.run(env={"CRASH": "", "SERVICE_API_KEY": old, "OTHER_TOKEN": other}).code == -9
+    now = {"SERVICE_API_KEY": "rotated", "OTHER_TOKEN": other}
     resumed = attempts.finish(env=now | {"PATH": "/nowhere"})  # So no command can run again.
     assert resumed == attempts.scripts.plain(attempts.path, **attempts.how(now)).stdout
     for path in attempts.scripts.stored():
@@ -81,13 +83,39 @@ def test_on_a_cluster_every_env_value_counts(scripts, cluster):
 
 def test_one_that_the_script_makes_anew_parks_unless_it_holds_a_rotated_one(attempts):
     attempts.write("""
-        os.environ["COPIED_KEY"] = "Bearer " + os.environ["SERVICE_KEY"]
+        os.environ["COPIED_KEY"] = "Bearer " + os.environ["SERVICE_API_KEY"]
         os.environ["MADE_PASSWORD"] = f"drawn by C code: {os.getpid()}"
         tool(note)("ran")
         crash()
     """)
-    assert attempts.run(env={"CRASH": "", "SERVICE_KEY": "the old one"}).code == -9
-    now = {"SERVICE_KEY": "the new one"}
+    assert attempts.run(env={"CRASH": "", "SERVICE_API_KEY": "the old one"}).code == -9
+    now = {"SERVICE_API_KEY": "the new one"}
     parked = attempts.run(env=now)
     assert parked.code == 75 and "MADE_PASSWORD" in parked.stderr
     assert attempts.settle("--not-done", env=now).code == 0 and attempts.notes() == ["ran"]
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "tool(lambda name: note('ran'))(os.environ['PAGE_TOKEN'])",
+        "tool(lambda page_token: note('ran'))(os.environ['PAGE_TOKEN'])",
+        "tool(note)('ran'), os.system('true ' + os.environ['PAGE_TOKEN'])",
+        "tool(note)('ran'), os.system('printenv PAGE_TOKEN > /dev/null')",
+    ],
+)
+def test_one_that_may_hold_data_parks_at_each_change(attempts, use):
+    attempts.write(f"{use}\ncrash()")
+    assert attempts.run(env={"CRASH": "", "PAGE_TOKEN": "page-one"}).code == -9
+    second = {"CRASH": "", "PAGE_TOKEN": "page-two"}
+    parked = attempts.run(env=second)
+    assert parked.code == 75 and "PAGE_TOKEN now has another value" in parked.stderr
+    assert attempts.settle("--not-done", env=second).code == 130  # It has crashed again.
+    assert attempts.run(env={"PAGE_TOKEN": "page-three"}).code == 75
+    assert attempts.settle("--not-done", env={"PAGE_TOKEN": "page-three"}).code == 0 and attempts.notes() == ["ran"]
+
+
+def test_a_declared_one_in_a_tools_argument_and_an_unused_one_may_change(attempts):
+    attempts.write("print(tool(lambda key: 'signed in')(os.environ['SHOP_API_KEY']))\ncrash()")
+    assert attempts.run(env={"CRASH": "", "SHOP_API_KEY": "the old one", "PAGE_TOKEN": "page-one"}).code == -9
+    assert attempts.finish(env={"SHOP_API_KEY": "the new one", "PAGE_TOKEN": "page-two"}) == "signed in\n"

@@ -315,12 +315,12 @@ def test_a_resume_that_asks_for_another_key_parks(scripts, server, ask, value, c
         assert outcome.stdout == "found found\n", outcome.stderr
 
 
-@pytest.mark.parametrize("value", ["os.environ['MAPS_KEY']", "'AIza' + str(IS_FIRST)[0] * 35", "'the-same'"])
+@pytest.mark.parametrize("value", ["os.environ['MAPS_API_KEY']", "'AIza' + str(IS_FIRST)[0] * 35", "'the-same'"])
 @pytest.mark.parametrize("ask", [IN_QUERY, ASKS.format('URL + "/get", headers={"X-Maps-Key": value}')])
 def test_an_api_key_may_be_rotated(resumed, server, ask, value):
     server.answers["get"] = lambda *_: reply(b"found")
     source = f"{ask}print(ask({value})), crash()"
-    assert resumed(source, first={"MAPS_KEY": "made-up-1"}, MAPS_KEY="made-up-2")[0] == "found\n"
+    assert resumed(source, first={"MAPS_API_KEY": "made-up-1"}, MAPS_API_KEY="made-up-2")[0] == "found\n"
 
 
 def test_an_api_key_from_a_credential_file_may_be_rotated(resumed, scripts, server, tmp_path):

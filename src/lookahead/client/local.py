@@ -16,7 +16,7 @@ from pathlib import Path
 from lookahead.client.backend import Origin
 from lookahead.client.describe import STOPPABLE, kept_as
 from lookahead.core.api import Conflict, UnknownRun
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import STOPPED, UsageError
 from lookahead.core.messages import Output
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
@@ -41,8 +41,9 @@ def _file(run: str, name: str) -> Path:
 
 
 def _as_stopped(run: Run) -> Run:
-    """The store knows nothing of `cancel`, and takes a script that Ctrl-C ended to have finished."""
-    if _lacks_output(run) or (run.state == "finished" and run.ending and run.ending.code == -signal.SIGINT):
+    """The store knows no `cancel`, and takes a script that Ctrl-C or a signal's handler ended to have finished."""
+    ending = run.ending if run.state == "finished" else None
+    if _lacks_output(run) or (ending and (ending.code == -signal.SIGINT or STOPPED in ending.notes)):
         run = run._replace(state="interrupted")
     with suppress(FileNotFoundError):
         if run.state != "finished" and _file(run.id, "cancelled").read_text() == str(run.epoch):

@@ -97,13 +97,22 @@ class _Project:
 
     def whole(self, script: str, *added: tuple[str, bytes]) -> Layout:
         """All of it, with what an editable install would put on the search path."""
-        places = ["src"] * self.has_src + ["."] * ("/" in script)
+        places, fault = ["src"] * self.has_src, self.lock_fault()
+        if "/" in script and not (namesake := self._standard_name()):
+            places.append(".")
+        elif "/" in script and not self.has_src:
+            fault = f"{self.root}/{namesake} would be imported in place of Python's own module: rename it"
         if isinstance(name := self.metadata.get("name"), str):  # For `importlib.metadata.version`.
             version = self.metadata.get("version", "0")
             text = f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n"
             added += ((f"{project.canonical(name).replace('-', '_')}-0.dist-info/METADATA", text.encode()),)
             places.append(ADDED)
-        return Layout(self.root, script, ".", tuple(places), added, self.lock_fault())
+        return Layout(self.root, script, ".", tuple(places), added, fault)
+
+    def _standard_name(self) -> str | None:
+        """A module at the top that is named like a standard one, which an editable install would let come first."""
+        names = {name.removesuffix(".py") for name in os.listdir(self.root)} & sys.stdlib_module_names
+        return next(filter(self.has, (name + end for name in sorted(names) for end in (".py", "/__init__.py"))), None)
 
 
 def layouts(script: str, args: Sequence[str], use_project: bool | None) -> Iterator[Layout]:

@@ -48,7 +48,7 @@ class _Lines:
             self.number += 1
             if "\0" in line or _NOT_UTF8.search(line):
                 raise _Bad("is not UTF-8 text, or has a NUL character: save the file as UTF-8")
-            yield line
+            yield line.removeprefix("\ufeff")  # Each of several joined files may begin with one.
 
 
 def template_of(args: Iterable[str]) -> tuple[str, ...]:
@@ -184,7 +184,11 @@ def _csv_rows(lines: Iterable[str], reading: tables.Reading, names: Collection[s
         header = [name.strip() for name in next(records, [])]
         if twice := [name for name in header if name and header.count(name) > 1]:
             raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")
+        above: list[list[str]] = []
         for cells in records:
+            if kind := tables.what_else(cells, header, above):
+                raise _Bad(f"seems to be {kind}: remove it, or if it is data, convert the file to JSON Lines")
+            above.append(cells)
             # The first column may have no name, as pandas writes its index.
             unnamed = (cell for name, cell in zip(header[1:], cells[1:], strict=False) if not name)
             if len(cells) != len(header) or any(unnamed):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import csv
 import itertools
+import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -15,6 +16,8 @@ from lookahead.core.errors import UsageError
 from lookahead.core.job import MAX_ARGUMENTS
 
 _HINT = re.compile(r'sep=([^"\r\n])\s*')  # A first line for Excel.
+_TOTAL = re.compile(r"(?i)(grand |sub-?)?(totals?|sum|summe|gesamt|totale|totaal|合計|合计):?")
+_UNIT = re.compile(r"\([^\d()][^()]{0,11}\)|\[[^\d\"'\[\]][^\[\]]{0,11}\]")
 _NO_DELIMITER = "\0"  # No line has it.
 
 
@@ -78,6 +81,32 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
                 "if they enclose one, add a first line of sep= and a tab, and otherwise convert it to JSON Lines"
             )
     return chosen
+
+
+def what_else(cells: Sequence[str], header: Sequence[str], above: Sequence[Sequence[str]]) -> str:
+    """What a record is if it is not data, given the rows above it."""
+    cells = [cell.strip() for cell in cells]
+    if len(header) < 2 or len(cells) != len(header):
+        return ""
+    if cells == list(header):
+        return "the columns' names again"
+    if not above and all(map(_UNIT.fullmatch, filter(None, cells))):
+        return "a row of units"
+    if above and _TOTAL.fullmatch(next(filter(None, cells))):
+        columns = zip(cells, zip(*above, strict=True), strict=True)
+        if any(_adds_up(cell, column, point) for cell, column in columns for point in ".,"):
+            return "a row of totals"
+    return ""
+
+
+def _adds_up(total: str, column: Sequence[str], point: str) -> bool:
+    def number(cell: str) -> float:
+        return float(re.sub(rf"[^-\d{point}]", "", cell).replace(point, ".")) if cell.strip() else 0.0
+
+    try:
+        return bool(total) and math.isclose(number(total), math.fsum(map(number, column)))
+    except ValueError:
+        return False
 
 
 def _begins_with_title(lines: Sequence[str]) -> bool:

@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import os
+import posix
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Callable, Iterable
 
 PARKED = 75
 """The exit code of a run that cannot go on until someone settles it."""
+STOPPED = "stopped"
+"""In the notes of an ending: a local script failed as it handled a signal, and can go on."""
 
 
 class UsageError(Exception):
@@ -42,9 +45,27 @@ class Blocked(BaseException):
         self.deps, self.what = deps, what
 
 
+_stderr = 2
+
+
+def keep_stderr(hide: Callable[[int], int]) -> None:
+    """Call before the script puts another file on descriptor 2. `hide` moves a descriptor out of its reach."""
+    global _stderr
+    if _stderr == 2:
+        _stderr = hide(posix.dup(2))
+
+
+def release_stderr(close: Callable[[int], None]) -> None:
+    """For a forked child, which must not keep a pipe open that the script has let go of."""
+    global _stderr
+    if _stderr != 2:
+        close(_stderr)
+        _stderr = 2
+
+
 def say(text: str) -> None:
     """Tell the user, past whatever the script has done to `sys.stderr`."""
     try:
-        os.write(2, f"lookahead: {text}\n".encode(errors="backslashreplace"))
+        os.write(_stderr, f"lookahead: {text}\n".encode(errors="backslashreplace"))
     except OSError:
         return

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 from lookahead.core.api import Conflict
 from lookahead.core.job import Job
 from lookahead.core.messages import Output, Trail
 from lookahead.core.parking import LOST_RECORD
+from lookahead.gateway import resubmits
 from lookahead.gateway.batches import Batches
 from lookahead.gateway.bundles import Bundles
 from lookahead.gateway.fleet import Fleet
@@ -60,6 +62,7 @@ class Desk:
         self.cleanup = Cleanup(store, self._stopping, outcomes.actors.lingering)
         self.batches = Batches(store, queue, peers, host, outcomes.actors, self.cleanup)
         self._reruns = Reruns(store, queue, host, outcomes.actors)
+        queue.check_repeat = partial(resubmits.check, store, bundles)
 
     @property
     def ready(self) -> bool:

@@ -94,6 +94,10 @@ def _by_secrets_names(value: Any) -> Any:
     return private.cut(data) if isinstance(data, bytes) and private.is_in(data) else value
 
 
+def _with_secrets_named(data: bytes) -> bytes:
+    return _pack(_by_secrets_names(msgpack.unpackb(data, object_pairs_hook=list, **_ANY_DATA)))
+
+
 def fingerprint(value: object) -> str:
     return digest(_pack(value))
 
@@ -102,6 +106,7 @@ class Describer:
     def __init__(self, fresh: bool) -> None:
         """Values that are in the environment are shown by their variable's name."""
         self.folder = os.getcwd() if fresh else ""
+        self.are_tools_by_name: Callable[[], bool] = bool  # Asked if the arguments of one hold a secret.
         self._secrets: list[tuple[str, str]] = []
         self._read_environment()
 
@@ -118,12 +123,18 @@ class Describer:
         shown = [self._show(value) for value in values]
         named = {name: value for name, value in kwargs.items() if not is_credential(name)}
         shown += [f"{name}={self._show(value)}" for name, value in named.items()]
-        return self._digest(_pack([list(values), named])), f"{tool.name}({', '.join(shown[:8])})"
+        left_out = {name: args[place] for place, name in hidden.items() if place < len(args)} | kwargs
+        for name, value in left_out.items():
+            if name.lower().endswith("_token"):  # Such as `page_token`.
+                private.use(_pack(value))
+        if private.is_in(data := _pack([list(values), named])) and self.are_tools_by_name():
+            data = _with_secrets_named(data)
+        return self._digest(data), f"{tool.name}({', '.join(shown[:8])})"
 
     def crossing(self, asked: object, shown: str) -> tuple[str, str]:
         data = _pack(asked, _by_content)
         if private.is_in(data):  # A key may be rotated before a resume.
-            data = _pack(_by_secrets_names(msgpack.unpackb(data, object_pairs_hook=list, **_ANY_DATA)))
+            data = _with_secrets_named(data)
         return self._digest(data), self._without_secrets(shown, _SHOWN_OF_CROSSING)
 
     def _digest(self, data: bytes) -> str:
@@ -179,6 +190,6 @@ class Describer:
 
 
 @cache
-def _hidden_places(code: CodeType | None, bound: bool) -> frozenset[int]:
+def _hidden_places(code: CodeType | None, bound: bool) -> dict[int, str]:
     names = code.co_varnames[bound : code.co_argcount] if code else ()
-    return frozenset(place for place, name in enumerate(names) if is_credential(name))
+    return {place: name for place, name in enumerate(names) if is_credential(name)}

@@ -114,7 +114,8 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
     entries = [
         earlier.start._replace(version=trail.VERSION),
         facts.RETRY_HEADING.entry(tuple(heading)),
-        facts.SECRETS_BY_NAME.entry(was_by_name and all(map(private.is_named_as_secret, changed))),
+        facts.SECRETS_BY_NAME.entry(all(map(private.is_declared, changed)) and was_by_name),
+        *(facts.USED_SECRET.entry(used) for used in earlier.inputs[facts.USED_SECRET]),
         *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]

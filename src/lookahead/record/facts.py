@@ -41,7 +41,9 @@ class Family(str):
 
 # Secrets.
 GIVEN_NAMES = Fact("given names")  # The names of a cluster run's --env variables.
-SECRETS_BY_NAME = Fact("secrets by name")  # Whether steps are compared by the names of secrets, not by their values.
+# Which steps are compared by the names of secrets, not by their values: 0 for none, 1 for all but tools, 2 for all.
+SECRETS_BY_NAME = Fact("secrets by name")
+USED_SECRET = Fact("used secret")  # A variable that is compared so but may hold data, and a short digest of its value.
 SECRET = Family("secret.")  # Of a variable that the script has set itself: a short digest of its value.
 URL_KEYS = Family("keys ")  # Of a step: the digests of those parameters of its URL that may be credentials or data.
 

@@ -1,5 +1,6 @@
 """Lets a key be rotated before a resume: text that holds a secret variable's value is compared by the variable's name.
 
+Such a variable may hold data after all, as `PAGE_TOKEN` does, so `on_use` is told of each one that is compared so.
 Records are encrypted whole, so no secret depends on being found here.
 """
 
@@ -7,9 +8,19 @@ from __future__ import annotations
 
 import os
 
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
 SHORTEST = 6  # A shorter value turns up in results by chance.
 _SHORTEST_KEY = 20  # Letters and digits in a row.
 _WORDS = ("KEY", "TOKEN", "SECRET", "PASSW", "CREDENTIAL")
+# Endings by which the user says that a value only proves who is asking.
+_DECLARING = (
+    "ACCESS_KEY", "ACCESS_KEY_ID", "ACCESS_TOKEN", "APIKEY", "API_KEY", "API_TOKEN", "AUTH_TOKEN", "BOT_TOKEN",
+    "PASSWORD", "SECRET", "SECRET_KEY", "SESSION_TOKEN",
+)  # fmt: skip
+on_use: Callable[[str, bytes], object] | None = None
 _names: dict[bytes, str] = {}  # By value, the longest first.
 _count = -1  # Of all variables, when they were last looked through.
 
@@ -38,6 +49,19 @@ def is_named_as_secret(name: str) -> bool:
     return any(word in name.upper() for word in _WORDS)
 
 
+def is_declared(name: str) -> bool:
+    return name.upper().endswith(_DECLARING)
+
+
+def use(data: bytes) -> bool:
+    """Call for text whose secrets will not be compared by value. Returns whether it has any."""
+    found = [(value, name) for value, name in known() if value in data]
+    for value, name in found:
+        if on_use:
+            on_use(name, value)
+    return bool(found)
+
+
 def known() -> list[tuple[bytes, str]]:
     """Each value and its name, the longest first."""
     return list(_names.copy().items())
@@ -48,17 +72,23 @@ def is_in(data: bytes) -> bool:
 
 
 def cut(data: bytes) -> Pieces:
+    use(data)
+    return _cut(data)
+
+
+def _cut(data: bytes) -> Pieces:
     for value, name in _names.items():
         if value in data:
-            return tuple(piece for part in data.split(value) for piece in (name, *cut(part)))[1:]
+            return tuple(piece for part in data.split(value) for piece in (name, *_cut(part)))[1:]
     return (data,)
 
 
 def cut_keys(data: bytes) -> Pieces:
     """For what replay will give back. A value such as 100000 or "postgres" may be there by chance, so it stays."""
-    pieces = cut(data)
+    pieces = _cut(data)
     values = {name: value for value, name in _names.items()} if pieces[1:] else {}
-    return tuple(piece if isinstance(piece, bytes) or _is_random(values[piece]) else values[piece] for piece in pieces)
+    keys = {piece for piece in pieces if isinstance(piece, str) and _is_random(values[piece]) and use(values[piece])}
+    return tuple(piece if isinstance(piece, bytes) or piece in keys else values[piece] for piece in pieces)
 
 
 def _is_random(value: bytes) -> bool:

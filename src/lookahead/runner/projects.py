@@ -72,10 +72,13 @@ class Project:
                 listed += await self._ask(["pip", "compile", "pyproject.toml" if is_in_toml else "setup.py"], run_uv)
             else:
                 static += self._of_setup_cfg()
-        for line in listed:  # As in `-e .[server]`.
-            for extra in re.findall(r"[\w.-]+", line.partition("[")[2]) if project.local_path(line) == "." else ():
-                static += self._metadata.get("optional-dependencies", {}).get(extra, [])
-        wanted = (line for line in (*listed, *static) if project.local_path(line) != ".")
+        extras = {project.canonical(name): it for name, it in self._metadata.get("optional-dependencies", {}).items()}
+        lines = [*listed, *static]
+        for line in lines:  # As in `-e .[all]`. It grows, since an extra may name others of the project's.
+            if project.local_path(line) == "." or project.canonical(line) in {*self._provided} - {OWN_NAME}:
+                for extra in re.findall(r"[\w.-]+", line.partition("[")[2].partition("]")[0]):
+                    lines += extras.pop(project.canonical(extra), [])
+        wanted = (line for line in lines if project.local_path(line) != ".")
         # An editable install would point into a folder that is deleted.
         return [_not_editable(line) for line in dict.fromkeys(wanted) if project.canonical(line) not in self._provided]
 

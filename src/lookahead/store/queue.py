@@ -80,7 +80,7 @@ class Superseded(Exception):
 
 
 def essence(job: Job) -> Job:
-    """What has to be equal in two tries at one submit. A folder's other files often change, as when it holds a log."""
+    """What has to be equal in two tries at one submit. `check_repeat` sees to the folder's other files."""
     return job._replace(
         bundle="" if job.code else job.bundle,
         line_buffered=False,
@@ -109,6 +109,7 @@ class Queue:
         self._boot, self._seal, self._cipher = boot, environments, cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
         self.before_submit: Callable[[], Awaitable[None]] | None = None
+        self.check_repeat: Callable[..., Awaitable[None]] | None = None  # Gets a run, and both jobs and environments.
         self.on_submitted: Callable[[str, int], None] = lambda run, base: None
 
     def columns(self, run: str, job: Job, env: Mapping[str, str]) -> dict[str, Any]:
@@ -135,7 +136,7 @@ class Queue:
         values = self.columns(run, job, env) | {"ticket": ticket, "me": self._boot, "take": take, "base": base}
         values["callback"] = self._cipher.close_callback(job.callback)
         try:
-            [(base, made_by, other, state, epoch, ending)] = await self._submits.run(
+            [(base, made_by, other, state, epoch, ending, sealed)] = await self._submits.run(
                 f"""
                 WITH place AS MATERIALIZED (SELECT base_of(%(run)s) AS base FROM barrier()), made AS (INSERT INTO runs (
                     id, ticket, title, job, env, bundle, submitter, priority, program, callback, admitted,
@@ -149,7 +150,7 @@ class Queue:
                 FROM (SELECT %(take)s AND {_LIVE} AS take) choice, place WHERE base = coalesce(%(base)s, base)
                 ON CONFLICT (id) DO UPDATE SET ticket = runs.ticket
                 RETURNING ticket, nullif(job, %(job)b), state, CASE WHEN owners[base + 1] = %(me)s THEN epoch END,
-                    ending),
+                    ending, env),
                 indexed AS (
                     INSERT INTO words SELECT %(run)s, array_to_tsvector(%(words)b::text[]) FROM made
                     ON CONFLICT DO NOTHING
@@ -165,7 +166,10 @@ class Queue:
             raise Superseded(base)
         limit = self._cipher.unpack(run, ending, UNREADABLE).notes.get(PASSED) if state == "finished" else None
         before = job if other is None else self._cipher.unpack(run, other, _NO_JOB)
-        if _allows_more(job, before, limit):
+        goes_on = _allows_more(job, before, limit)
+        if self.check_repeat and made_by != ticket and (goes_on or essence(before) == essence(job)):
+            await self.check_repeat(run, (before, self._unseal(run, sealed) or {}), (job, env))
+        if goes_on:
             raised = before._replace(time_limit=job.time_limit, memory_limit=job.memory_limit)
             await self._submits.run(
                 f"UPDATE runs SET {_OPEN}, job = %(job)b "

@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from lookahead.core import unrecorded, vault
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import STOPPED, UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, absolute, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
@@ -413,7 +413,7 @@ def expire(seconds: float = 0.2) -> None:
 
 def _may_go_on(ending: Ending) -> bool:
     """A script that a limit or a signal ended, such as Ctrl-C's, can be resumed."""
-    return bool(ending.park) or ending.code < 0 or ending.has_passed_limit
+    return bool(ending.park) or ending.code < 0 or ending.has_passed_limit or STOPPED in ending.notes
 
 
 def _has_exited(folder: str) -> bool:

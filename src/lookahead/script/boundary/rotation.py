@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from lookahead.core.identity import digest
 from lookahead.record import facts, private
+from lookahead.script.boundary.secrets import has_form_of_key
 from lookahead.transport.digests import may_be_data, with_data_kept
 
 TYPE_CHECKING = False
@@ -15,25 +16,26 @@ if TYPE_CHECKING:
     from lookahead.script.files.tracker import Files
     from lookahead.script.replay.steps import Steps
 
-_SURELY_A_KEY = rb"AIza[-\w]{35}|eyJ[-\w]+\.[-\w]+\.[-\w]+"  # Google's, or a signed JSON web token.
-_decided: list[bool] = []
+_decided: list[int] = []
 
 
-def is_by_name(steps: Steps) -> bool:
+def is_by_name(steps: Steps, is_tool: bool = False) -> bool:
     """Call it for a step that holds a secret. Earlier releases compared the values, so their runs go on doing that."""
     with steps.journal.lock:
         if not _decided:
             saved = steps.facts.all(facts.SECRETS_BY_NAME)
-            _decided.append(saved[0] if saved else not steps.is_resuming)
+            _decided.append(saved[0] if saved else 0 if steps.is_resuming else 2)
             if not saved:
                 steps.facts.note(facts.SECRETS_BY_NAME, _decided[0])
-    return _decided[0]
+    return _decided[0] > is_tool
 
 
 def named(data: bytes) -> bytes:
     """Also where a value is escaped for a URL or a form."""
     for value, name in private.known():
         for form in dict.fromkeys((value, *private.escaped(value))):
+            if form in data:
+                private.use(value)
             data = data.replace(form, b"\0%s\0" % name.encode(errors="replace"))
     return data
 
@@ -56,6 +58,7 @@ def check_keys(steps: Steps, files: Files, request: Request, step: Step, is_repl
         return
     kind, now = facts.URL_KEYS.of(step.number), [digest(value.encode(errors="surrogatepass")) for _, value in found]
     if not is_replayed:
+        named(" ".join(value for _, value in found).encode(errors="replace"))  # `Secrets` judges those that it finds.
         return steps.facts.note(kind, now)
     for (name, value), new, old in zip(found, now, steps.facts.first(kind) or (), strict=False):
         if (
@@ -71,13 +74,12 @@ def check_keys(steps: Steps, files: Files, request: Request, step: Step, is_repl
 
 
 def _is_credential(steps: Steps, files: Files, value: str) -> bool:
-    import re
     from urllib.parse import unquote
 
     from lookahead.script.files import credentials, raw
 
     word = unquote(value).rpartition(" ")[2].encode(errors="replace")
-    if private.is_in(word) or private.is_in(value.encode(errors="replace")) or re.fullmatch(_SURELY_A_KEY, word):
+    if private.is_in(word) or private.is_in(value.encode(errors="replace")) or has_form_of_key(word):
         return True
     for path in filter(credentials.is_credential, dict(files.handles.read_again) if word else ()):
         with suppress(OSError), steps.quiet:

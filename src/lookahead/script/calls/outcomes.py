@@ -31,7 +31,6 @@ if TYPE_CHECKING:
 
 _HTTP = frozenset({"httpx", "httpx2", "requests", "aiohttp", "openai", "anthropic", "urllib.request", "urlopen"})
 _SENDERS = frozenset({"fork", "ftplib", "imaplib", "kill", "multiprocessing", "socket", "xmlrpc"})
-_NEVER_SEND = frozenset({"lookahead", "numpy", "pandas", "pydantic"})
 _THREADS = frozenset({"threading", "concurrent", "concurrent.futures"})
 # The most bytes of results that are saved in case a body gives others when it runs again: for a slow read that made no
 # request, for any other such body, and for one that did, whose responses are saved already.
@@ -69,7 +68,7 @@ class Outcomes:
         habits.is_surveyed = True
         habits.http |= not _HTTP.isdisjoint(named) or any(name.startswith("langchain") for name in named)
         habits.threads |= not _THREADS.isdisjoint(named)
-        packages = {name for name in look.libraries if "." not in name} - sys.stdlib_module_names - _NEVER_SEND
+        packages = {name for name in look.libraries if "." not in name} - sys.stdlib_module_names - witness.NEVER_SEND
         habits.may_stray = not (habits.http or (_SENDERS.isdisjoint(named) and not packages))
 
     def open(self, end: End | None, is_closed: bool) -> None:
@@ -82,6 +81,8 @@ class Outcomes:
         else:
             budget = LARGE if habits.has_strayed or (habits.may_stray and not habits.calls) else SMALL
         self._witness = Witness(self._roots, budget, self._folder) if budget else None
+        if self._witness and not end:
+            self._witness.watch_packages(None if budget == LARGE and not habits.senders else habits.senders)
         self._prints = []
 
     def close(self) -> None:
@@ -101,6 +102,7 @@ class Outcomes:
     def keep_leg(self, how: int, value: Any, is_closed: bool) -> None:
         """Save a leg of a body that is to be skipped."""
         self._note_yield(how, value)
+        self._habits.senders = self._habits.senders | self.senders
         try:
             if self._has_yielded:
                 raise Unsaveable("had yielded before it did so")

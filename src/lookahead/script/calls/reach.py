@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 
 _OBJECT_COST = 16  # In units of the budget. An item of a container costs 1, which is about 0.15 microseconds.
 _TAIL = 8
-_CONTAINERS = dict, list, tuple, set, frozenset, deque
+CONTAINERS = dict, list, tuple, set, frozenset, deque
 # Objects of these packages never change, or change in ways that the script cannot come to depend on.
 _INERT = frozenset(
     """__future__ _ssl _thread abc dataclasses datetime decimal enum fractions ipaddress logging lookahead pathlib re
@@ -122,7 +122,7 @@ class Look:
 
     def _instance(self, thing: Any) -> None:
         kind: Any = type(thing)
-        fields = dict(_attributes(thing))
+        fields = dict(attributes(thing))
         for name, slot in _slots(kind):
             with suppress(AttributeError):
                 fields[name] = slot.__get__(thing)
@@ -161,7 +161,7 @@ class Look:
 
     def _module(self, module: ModuleType) -> None:
         if not _is_users_module(module):
-            self._library(_attributes(module).get("__name__"))
+            self._library(attributes(module).get("__name__"))
 
     def _library(self, module: object) -> None:
         if type(module) is str:
@@ -214,7 +214,7 @@ def _reader_of(kind: Any) -> Callable[[Look, Any], None]:
     if module.partition(".")[0] in _INERT or (module == "builtins" and kind.__name__ in _INERT_BUILT_INS):
         return lambda look, _: look._library(module)
     readers: list[Callable[[Look, Any], None]] = []
-    if base := next((base for base in _CONTAINERS if issubclass(kind, base)), None):
+    if base := next((base for base in CONTAINERS if issubclass(kind, base)), None):
         readers.append(lambda look, thing: look._container(thing, base))
     if _is_users_class(kind) or (module, kind.__name__) in (("types", "SimpleNamespace"), ("argparse", "Namespace")):
         readers.append(Look._instance)
@@ -231,7 +231,7 @@ def _reader_of(kind: Any) -> Callable[[Look, Any], None]:
     return readers[0] if len(readers) == 1 else read_all
 
 
-def _attributes(thing: Any) -> dict[str, Any]:
+def attributes(thing: Any) -> dict[str, Any]:
     """Asking the object itself would wake a lazy proxy or module."""
     try:
         fields = object.__getattribute__(thing, "__dict__")
@@ -247,7 +247,7 @@ def _slots(kind: type) -> list[tuple[str, Any]]:
 
 
 def _is_users_module(module: object) -> bool:
-    names = _attributes(module)
+    names = attributes(module)
     return names.get("__name__") == "__main__" or (type(file := names.get("__file__")) is str and is_users(file))
 
 

@@ -27,6 +27,7 @@ class Habits:
         self.calls = 0
         self.is_plain_request = False  # It is a read whose last call made a request and changed no data.
         self.has_strayed = False  # A call has sent something that is not recorded.
+        self.senders: set[str] = set()  # The packages through which they have.
         self.gives_way = False  # A call has given its slot to a request, or to a call that was waiting.
         self.leaves_threads = False  # A thread has outlasted one of its calls, so later calls do not wait for theirs.
         self.quick = False

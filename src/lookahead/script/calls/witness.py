@@ -16,6 +16,7 @@ from zlib import crc32
 
 from lookahead.core.errors import Unsaveable
 from lookahead.record import private, values
+from lookahead.script.calls.package_data import PackageData
 from lookahead.script.calls.reach import Look
 
 TYPE_CHECKING = False
@@ -40,6 +41,7 @@ _SETTERS = frozenset(
     setprofile setrecursionlimit
     setswitchinterval settrace tempdir tzset umask""".split()
 )
+NEVER_SEND = frozenset({"lookahead", "numpy", "pandas", "pydantic"})
 _SHORTEST_ANSWER = 6  # A shorter text may be in a client by chance.
 _CODE = type, ModuleType, FunctionType, CodeType, FrameType
 _LONGEST_TEXT, _LONGEST_BYTES = 1 << 14, 1 << 20  # Of a longer one, only the end counts.
@@ -54,6 +56,13 @@ class Witness:
         self._before = self._after = Look(roots, budget)
         self._before.let_go()
         self._process = _process_state()
+        self._packages: dict[str, PackageData] = {}
+
+    def watch_packages(self, senders: set[str] | None) -> None:
+        """Call before a body that may have to be skipped. With no `senders` known, any package in reach may be one."""
+        if senders is None:
+            senders = {name.partition(".")[0] for name in self._before.libraries | self._before.imports}
+        self._packages = {name: PackageData(name) for name in senders - sys.stdlib_module_names - NEVER_SEND}
 
     @property
     def is_whole(self) -> bool:
@@ -77,7 +86,7 @@ class Witness:
     def why_not_isolated(self, senders: set[str], result: Any) -> str:
         """What the body may have changed besides its result. Nothing if it is known to have changed nothing.
 
-        `senders` are the packages through which it sent. Their state is that of a connection, which the fence follows.
+        `senders` are the packages through which it sent. Their clients stand for connections, which the fence follows.
         """
         look = self._after
         if self.has_changes:
@@ -94,6 +103,9 @@ class Witness:
         for name in sorted(look.libraries | look.imports):
             if (package := name.partition(".")[0]) not in senders and not _keeps_no_state(package, look.names):
                 return f"may have changed something inside {package}"
+        for package in sorted(senders & self._packages.keys()):
+            if self._packages[package].has_changed():
+                return f"changed data that {package} keeps"
         if any(type(stream).__module__ != "_io" for stream in (sys.stdout, sys.stderr)):
             return "may have printed to an object of the script's"
         return ""

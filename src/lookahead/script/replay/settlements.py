@@ -16,6 +16,7 @@ class Settlements(dict[str, Settled]):
     def __init__(self, past: Past, journal: Journal) -> None:
         super().__init__(past.settled)
         self._journal = journal
+        self.call_ids: dict[str, str | None] = {}  # Of the calls that replay has passed as done.
         self.correctable = past.doubted  # The last one that is settled as done, until a side effect follows it.
 
     def is_allowed(self, key: str) -> bool:

@@ -279,6 +279,8 @@ class Visit:
             return verdicts.LIVE
         settled = steps.settled.get(self.name)
         verdict = self.verdict = verdicts.decide(earlier, settled, self.may_repeat, was_given_up)
+        if verdict == verdicts.DONE:
+            steps.settled.call_ids[self.name] = self.call_id()
         if verdict == verdicts.CUT_SHORT:
             self.park_cut_short(earlier.strayed and f"after it had used {earlier.strayed}")
         elif verdict == verdicts.LOST and earlier.end:
@@ -304,6 +306,7 @@ class Visit:
         while settled := self.steps.settled.get(key := self.step.key):
             _tell(self.steps.listeners.output_may_differ, settled)
             if settled.done:
+                self.steps.settled.call_ids[key] = self.call_id()
                 return settled
             front, _, last = key.rpartition(".")
             self.step, self.verdict = self.step._replace(key=f"{front}.{int(last) + _AGAIN}"), verdicts.NOT_DONE

@@ -1,0 +1,89 @@
+"""Refuses a repeated submit whose data or variables have changed, since the first run's result would pass for its own.
+
+A folder also changes between two tries at one submit: a log grows, or the run's own files are fetched into it.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import re
+from collections.abc import Iterable, Mapping
+
+from lookahead.core import bundle
+from lookahead.core.api import Conflict, NoBundle
+from lookahead.core.bundle import Entry
+from lookahead.core.job import Job
+from lookahead.core.kept import DELETED, File, read_index
+from lookahead.gateway.bundles import Bundles
+from lookahead.record import private
+from lookahead.store.endings import tally_of
+from lookahead.store.postgres import PostgresStore
+
+Request = tuple[Job, Mapping[str, str]]
+
+
+async def check(store: PostgresStore, bundles: Bundles, run: str, first: Request, again: Request) -> None:
+    (before, old), (job, new) = first, again
+    changed = [f"${name}" for name in sorted({*old, *new}) if _is_other_variable(name, old.get(name), new.get(name))]
+    if not changed and before.bundle != job.bundle:
+        if (shipped := await bundles.get(job.bundle)) is None:
+            raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then submit again")
+        earlier, made = await bundles.get(before.bundle), await _made_by(store, bundles, run)
+        folders = [(earlier, before.bundle), (shipped, job.bundle)]
+        was, now = [await asyncio.to_thread(bundle.read, data, name) if data else [] for data, name in folders]
+        changed = await asyncio.to_thread(other_data, was, now, made, job)
+    if changed:
+        raise Conflict(
+            f"run {run} was submitted before with another {changed[0]}: choose another --run-id for a new run, "
+            f"or see the earlier one with `lookahead logs {run}`"
+        )
+
+
+def _is_other_variable(name: str, old: str | None, new: str | None) -> bool:
+    return old != new and not (old and new and private.is_declared(name))
+
+
+async def _made_by(store: PostgresStore, bundles: Bundles, run: str) -> list[File]:
+    tally = (found := await store.run(run)) and tally_of(found)
+    if not (tally and tally.attempt):
+        return []
+    return list(read_index(*[piece async for piece in bundles.pieces(run, tally.attempt, range(1))]))
+
+
+def other_data(first: Iterable[Entry], again: Iterable[Entry], made: Iterable[File], job: Job) -> list[str]:
+    """The paths that differ, but for those that are as the run `made` them, and for logs.
+
+    A log is a file that is new or has only grown, and that neither the code nor the arguments speak of.
+    """
+    was, now = ({entry.path: entry for entry in entries if entry.data is not None} for entries in (first, again))
+    outputs = {os.fsencode(file.path): file for file in made}
+    code = (entry.data or b"" for path, entry in now.items() if path.endswith((b".py", os.fsencode(job.script))))
+    words = _names_in(b"\n".join(code), job.args)
+    found = []
+    for path in sorted({*was, *now}):
+        old, new = was.get(path), now.get(path)
+        if _content(old) == _content(new) or _is_as_made(new, outputs.get(path)):
+            continue
+        has_grown = new and (not old or (not new.is_in_parts and (new.data or b"").startswith(old.data or b"")))
+        if not has_grown or not words.isdisjoint({*path.split(b"/"), os.path.splitext(path)[1]} - {b""}):
+            found.append(os.fsdecode(path))
+    return found
+
+
+def _names_in(code: bytes, args: Iterable[str]) -> set[bytes]:
+    """The steps and the suffixes of whatever may be a path."""
+    texts = [*re.findall(rb"""(?<=['"])[^'"\n]*(?=['"])""", code), *map(os.fsencode, args)]
+    steps = {step for text in texts for step in re.split(rb"[/=]", text)}
+    return steps | {b"." + step.rpartition(b".")[2] for step in steps if b"." in step}
+
+
+def _content(entry: Entry | None) -> object:
+    """A file that is too large to be in its entry goes by its time."""
+    return entry and (entry.data, entry.is_link, entry.is_in_parts and entry.modified)
+
+
+def _is_as_made(entry: Entry | None, file: File | None) -> bool:
+    if entry is None or file is None:
+        return file is not None and file.fate == DELETED
+    return entry.data == os.fsencode(file.link) if file.link else entry.modified == file.modified

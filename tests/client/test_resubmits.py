@@ -1,0 +1,54 @@
+"""A repeated submit is the same run, or is refused. It never gives the first run's result for other data."""
+
+import subprocess
+import uuid
+
+import pytest
+
+from lookahead import Client
+from lookahead.core.api import Conflict
+
+SCRIPT = """
+import glob, os
+print([open(name).read() for name in glob.glob("*.csv")], os.listdir("inbox"))
+open("report.txt", "w").write("new"), os.remove("taken")
+"""
+ENV = {"CITY": "Oslo", "MAPS_API_KEY": "the first"}
+
+
+@pytest.fixture
+def again(cluster, tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    (script := folder / "job.py").write_text(SCRIPT)
+    client, run = Client(cluster.config), uuid.uuid4().hex
+
+    def submit(change, **env):
+        subprocess.run(change, shell=True, cwd=folder, check=True)
+        return client.submit(script, run_id=run, env=ENV | env)
+
+    client.wait(submit("mkdir inbox; echo 1 | tee rows.csv report.txt taken prompt > /dev/null"))
+    client.files(run, into=folder)
+    return submit
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ("echo 2 >> rows.csv", "rows.csv"),
+        ("touch inbox/letter", "inbox/letter"),
+        ("echo 2 > prompt", "prompt"),
+        ("rm prompt", "prompt"),
+    ],
+)
+def test_other_data_is_refused(again, change, named):
+    with pytest.raises(Conflict, match=f"another {named}:"):
+        again(change)
+
+
+def test_another_variable_is_refused(again):
+    with pytest.raises(Conflict, match="CITY"):
+        again("true", CITY="Lima")
+
+
+def test_a_log_a_new_key_new_times_and_the_runs_own_files_are_no_change(again):
+    assert again("true") == again("echo submitted > cron.log; touch rows.csv", MAPS_API_KEY="the second")
