@@ -20,6 +20,8 @@ _DECLARING = (
     "ACCESS_KEY", "ACCESS_KEY_ID", "ACCESS_TOKEN", "APIKEY", "API_KEY", "API_TOKEN", "AUTH_TOKEN", "BOT_TOKEN",
     "PASSWORD", "SECRET", "SECRET_KEY", "SESSION_TOKEN",
 )  # fmt: skip
+# A prefix that a provider reserves for its keys, or a signed JSON web token.
+_KEY = rb"AIza[-\w]{35}|(sk-|gh[opsu]_|github_pat_|hf_|xox[bp]-)[-\w]{20,}|eyJ[-\w]+\.[-\w]+\.[-\w]+"
 on_use: Callable[[str, bytes], object] | None = None
 _names: dict[bytes, str] = {}  # By value, the longest first.
 _count = -1  # Of all variables, when they were last looked through.
@@ -51,6 +53,12 @@ def is_named_as_secret(name: str) -> bool:
 
 def is_declared(name: str) -> bool:
     return name.upper().endswith(_DECLARING)
+
+
+def has_form_of_key(value: bytes) -> bool:
+    import re
+
+    return bool(re.fullmatch(_KEY, value))
 
 
 def use(data: bytes) -> bool:

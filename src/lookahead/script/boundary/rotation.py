@@ -6,7 +6,6 @@ from contextlib import suppress
 
 from lookahead.core.identity import digest
 from lookahead.record import facts, private
-from lookahead.script.boundary.secrets import has_form_of_key
 from lookahead.transport.digests import may_be_data, with_data_kept
 
 TYPE_CHECKING = False
@@ -79,7 +78,7 @@ def _is_credential(steps: Steps, files: Files, value: str) -> bool:
     from lookahead.script.files import credentials, raw
 
     word = unquote(value).rpartition(" ")[2].encode(errors="replace")
-    if private.is_in(word) or private.is_in(value.encode(errors="replace")) or has_form_of_key(word):
+    if private.is_in(word) or private.is_in(value.encode(errors="replace")) or private.has_form_of_key(word):
         return True
     for path in filter(credentials.is_credential, dict(files.handles.read_again) if word else ()):
         with suppress(OSError), steps.quiet:

@@ -10,15 +10,6 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
 
-# A prefix that a provider reserves for its keys, or a signed JSON web token.
-_KEY = rb"AIza[-\w]{35}|(sk-|gh[opsu]_|github_pat_|hf_|xox[bp]-)[-\w]{20,}|eyJ[-\w]+\.[-\w]+\.[-\w]+"
-
-
-def has_form_of_key(value: bytes) -> bool:
-    import re
-
-    return bool(re.fullmatch(_KEY, value))
-
 
 class Secrets:
     def __init__(self, steps: Steps, salt: bytes, given: tuple[str, ...]) -> None:
@@ -34,7 +25,7 @@ class Secrets:
         for value, name in private.known():
             now = _check(value)
             has_changed = any(name == used and then != now for used, then in self._earlier)
-            if has_changed and not has_form_of_key(value):
+            if has_changed and not private.has_form_of_key(value):
                 reason = (
                     f"{name} now has another value than the run had used. If it is a credential that has been "
                     "replaced, settle this as not done. If it is data, restore it and resume."
