@@ -14,4 +14,4 @@ After a settlement, replay takes what the child had read by then, and leaves the
 input hung on 589 KB, of which only 128 KB is kept. The count was once wrong too, since a child can answer before a blocking write
 returns: the thread now writes without blocking, under a lock.
 
-A read that we do not see still finds the pipe empty: one by C code, or through a file that is opened on the descriptor later.
+A read that we do not see still finds the pipe empty, and that is one by C code.

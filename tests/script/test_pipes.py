@@ -164,9 +164,7 @@ def test_a_settlement_gets_past_that_park(attempts, pipe):
     assert outcome[:2] == (0, printed), outcome.stderr
 
 
-UNSEEN = pytest.mark.xfail(
-    raises=AssertionError, reason="only Python's reads of the child's own descriptor are watched"
-)
+UNSEEN = pytest.mark.xfail(raises=AssertionError, reason="only Python's reads are watched")
 
 
 @pytest.mark.parametrize(
@@ -175,7 +173,8 @@ UNSEEN = pytest.mark.xfail(
         "open(source).read()",
         "earlier.read(9)",
         "range(os.readv(source, [bytearray(9)]))",
-        pytest.param("os.read(copy, 9)", marks=UNSEEN),
+        "os.read(copy, 9)",
+        "open(copy).read()",
         pytest.param("range(ctypes.CDLL(None).read(source, bytes(9), 9))", marks=UNSEEN),
     ],
 )

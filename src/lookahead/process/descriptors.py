@@ -9,6 +9,8 @@ from __future__ import annotations
 import errno
 import fcntl
 import os
+import posix
+from contextlib import suppress
 from os import close as _close
 from os import closerange as _closerange
 from os import fstat
@@ -54,6 +56,16 @@ def closerange(low: int, high: int, /) -> None:
             _closerange(low, fd)
             low = fd + 1
     _closerange(low, high)
+
+
+def replace_reader(fd: int, source: int) -> None:
+    """Put `source` behind this descriptor of the script's, and behind each other by which it reads the same pipe."""
+    pipe = _identity(fd)
+    for other in map(int, posix.listdir("/dev/fd")):
+        with suppress(OSError):
+            reads = fcntl.fcntl(other, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+            if other == fd or (reads and other not in _kept and _identity(other) == pipe):
+                posix.dup2(source, other, os.get_inheritable(other))
 
 
 def _is_ours(fd: int) -> bool:

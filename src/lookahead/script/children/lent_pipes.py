@@ -37,6 +37,9 @@ class LentPipes:
 
     def lend(self, fd: int, process: Process) -> None:
         """Note that a process has started with this descriptor of the script's as its input."""
+        for lent, earlier in [*self._readers.items()]:
+            if earlier.is_reaped:
+                self._readers.pop(lent, None)
         self._readers[fd] = process
         if not self._is_hooked:
             self._is_hooked = True
@@ -47,7 +50,9 @@ class LentPipes:
                     self._hook_file(name)
 
     def claim(self, fd: int) -> bool:
-        """Get a descriptor ready for another reader. Returns whether a running child has been reading it too."""
+        """Get a descriptor, or a copy, ready for another reader. Returns whether a running child has read it too."""
+        pipe = raw.stamp(raw.status(fd))[:1] if self._readers and fd not in self._readers else None
+        fd = next((lent for lent in [*self._readers] if pipe and raw.stamp(raw.status(lent))[:1] == pipe), fd)
         process = self._readers.pop(fd, None)
         if process and process.pipes.reads(fd) and self._parts.files.stand_ins.is_on and not process.is_reaped:
             if self._parts.files.operations.ask("has left its input", None, process.is_ending)[1]:
@@ -57,7 +62,7 @@ class LentPipes:
         return bool(self._shared) and not self._shared.isdisjoint(raw.stamp(raw.status(fd))[:1])
 
     def _read_descriptor(self, plain: Any, /, *args: Any) -> Any:
-        if args and type(args[0]) is int and args[0] in self._readers:
+        if args and type(args[0]) is int and self._readers:
             self.claim(args[0])
         return plain(*args)
 
@@ -68,8 +73,8 @@ class LentPipes:
         @wraps(plain)
         def read(file: FileIO, /, *args: Any) -> Any:
             try:
-                if readers and not file.closed and (fd := FileIO.fileno(file)) in readers:
-                    claim(fd)
+                if readers and not file.closed:
+                    claim(FileIO.fileno(file))
                 return plain(file, *args)
             except BaseException as error:
                 hide_runtime_frames(error)
