@@ -169,9 +169,19 @@ async def test_nothing_of_a_teams_outlives_its_runner(gateway, is_frozen):
     wait_until(lambda: not any(map(is_alive, processes)))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="/tmp is another file system inside the walls")
 async def test_a_temporary_file_can_be_renamed_into_the_runs_folder(gateway):
-    await gateway.start("import os, tempfile\nos.replace(tempfile.mkstemp()[1], 'made')", team="red").output()
+    source = """
+        import os, tempfile
+        with tempfile.NamedTemporaryFile("w", buffering=1, delete=False) as file:
+            print(1, file=file), os.replace(file.name, "made"), print(2, file=file)
+        os.symlink("../made", (folder := tempfile.mkdtemp()) + "/link"), os.rename(folder, "folder")
+        try:
+            os.rename(folder, "again")
+        except FileNotFoundError as error:
+            left = [name for name in os.listdir() if name.startswith(".")]
+            print(open("folder/link").read().split(), os.path.exists(file.name), error.filename2, left)
+    """
+    assert await gateway.start(source, team="red").line() == "['1', '2'] False again []"
 
 
 async def test_a_write_to_a_place_that_is_not_kept_fails(gateway):

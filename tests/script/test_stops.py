@@ -196,3 +196,22 @@ print(subprocess.check_output(["sh", "-c", "kill -HUP $PPID; echo result"], text
 """
     attempts.write(PRELUDE + source)
     assert [attempts.finish() for _ in range(2)] == ["result\n"] * 2
+
+
+@pytest.mark.parametrize(("trap", "code"), [("true", 0), ("trap exit HUP", 75)])
+def test_a_commands_success_stands_after_a_handled_signal_that_would_have_killed_it(attempts, trap, code):
+    source = f"""
+import posix
+signal.signal(signal.SIGHUP, lambda *_: posix.mkdir("heard"))
+line = "{trap}; kill -HUP $PPID; until test -e heard; do sleep 0.01; done"
+with ThreadPoolExecutor() as pool:
+    job = pool.submit(subprocess.call, line, shell=True)
+    while not posix.access("heard", 0):  # Python misses a signal that comes just as it begins to wait for a lock.
+        posix.sched_yield()
+    post(job.result())
+post("more"), IS_FIRST and posix.kill(posix.getpid(), 9), post("last")
+"""
+    attempts.write(PRELUDE + IS_FIRST + source)
+    assert attempts.run(env={"STOP": "", "LOOKAHEAD_IGNORE_VARIABLES": "STOP"}).code == -9
+    assert attempts.run(env={"LOOKAHEAD_IGNORE_VARIABLES": "STOP"}).code == code
+    assert attempts.notes() == ["0", "more", *["last"] * (not code)]

@@ -78,6 +78,12 @@ def children(thread: str) -> list[int]:
     return [int(pid) for pid in _read(thread, "children").split()]
 
 
+def dies_of(pid: int, signal: int) -> bool:
+    """Tell whether a process neither blocks, ignores nor catches a signal."""
+    masks = status(pid)[29:32]
+    return bool(masks) and not any(int(mask) >> signal - 1 & 1 for mask in masks)
+
+
 def resident_bytes(task: Task) -> int:
     return int(sizes.split()[1]) * sysconf("SC_PAGE_SIZE") if (sizes := _read(task, "statm")) else 0
 

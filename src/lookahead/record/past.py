@@ -88,6 +88,7 @@ class Past:
         self.passed: dict[int, int] = {}
         self.fetched: dict[str, Any] = {}
         self.notes: list[notes.Note] = []  # About files and processes.
+        self.notes_before: dict[int, int] = {}  # How many of those each command follows, if there are no checkpoints.
         self.work: list[trail.Work] = []
         self.contents: dict[str, Any] = {}
         self.elsewhere: list[trail.Elsewhere] = []
@@ -260,6 +261,8 @@ class Past:
         earlier = self.steps[step.number] = Earlier(step, self.last_attempt_lacks.crossings)
         parent = self.steps[step.parent]
         (parent.ordered if step.ordered else parent.loose.setdefault((step.name, step.asked), deque())).append(earlier)
+        if step.name == "subprocess" and self.last_attempt_lacks.checkpoints:
+            self.notes_before[step.number] = len(self.notes)
         if step.kind == trail.TOOL and step.write:
             self.effects[step.name] = self.effects.get(step.name, 0) + 1
         if step.kind == trail.TOOL and not self.last_attempt_lacks.tool_starts:

@@ -40,6 +40,7 @@ class Lacks:
         self.secrets_by_name = before_4  # Unless it has the fact that says so, it compared their values.
 
         self.sandbox_files = version < 5  # It took a team's /tmp and home for another machine's disk.
+        self.checkpoints = version < 5  # Of a cluster run's folder. It took a snapshot at each command's end.
 
 
 def is_in_format_2(attempt: Note) -> bool:

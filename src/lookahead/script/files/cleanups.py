@@ -52,10 +52,10 @@ class CleanUp:
         self._committed: dict[str, bytes | None] = {}  # By path: its rows after the last commit.
         self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
 
-    def hear(self, has_raised: bool) -> None:
+    def hear(self, has_raised: bool, kills_commands: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
         self.signals, self.heard_at = self.signals + 1, monotonic()
-        self._recorder.steps.stop.hear(has_raised, self._recorder.steps.count)
+        self._recorder.steps.stop.hear(has_raised, self._recorder.steps.count, kills_commands)
         self.opened_before = self._recorder.count
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
 

@@ -10,12 +10,13 @@ file is handled as that work ends, as if it had come a moment later.
 from __future__ import annotations
 
 import _signal
+import posix
 import stat
 import sys
 from contextlib import suppress
 
 from lookahead.core.marks import hide_runtime_frames
-from lookahead.process import origin
+from lookahead.process import origin, proc
 from lookahead.script.files import raw
 from lookahead.script.patches import wrap
 
@@ -44,7 +45,7 @@ def is_stop(error: object) -> bool:
 class _Handler:
     """The script is never shown one of these. `func` is its own handler."""
 
-    def __init__(self, func: Any, tell: Callable[[bool], None]) -> None:
+    def __init__(self, func: Any, tell: Callable[[bool, bool], None]) -> None:
         self.func, self._tell = func, tell
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
@@ -54,13 +55,13 @@ class _Handler:
                 return
             if getattr(sys.getprofile(), "__module__", "") == __name__:  # A second signal does not wait.
                 sys.setprofile(None)
-            self._tell(False)
+            self._tell(False, _would_kill_children(number))
         try:
             self.func(number, frame)
         except BaseException as error:
             if asks_to_end or is_stop(error):
                 _raised.add((id(error), type(error)))
-                self._tell(True)
+                self._tell(True, False)
             hide_runtime_frames(error)
             raise
         if not asks_to_end:
@@ -70,6 +71,12 @@ class _Handler:
         is_leaving = event == "return" and frame.f_code.co_name not in _UNSAFE_ENDS
         if not _is_busy(place := frame.f_back if is_leaving else frame):
             self(number, place)
+
+
+def _would_kill_children(number: int) -> bool:
+    """Tell whether none of the script's commands can end early with code 0, had it got this signal too."""
+    children = [child for thread in proc.threads(posix.getpid()) for child in proc.children(thread)]
+    return bool(children) and all(proc.dies_of(child, number) for child in children)
 
 
 def _is_busy(frame: FrameType | None) -> bool:
@@ -95,8 +102,8 @@ def _awaits_child(frame: FrameType) -> bool:
     return frame.f_code.co_name == "ask" and frame.f_locals.get("name") in _ASKED_BY_WAITS
 
 
-def install(tell: Callable[[bool], None]) -> None:
-    """`tell` hears of each signal, and again with True if the handler raises an exception."""
+def install(tell: Callable[[bool, bool], None]) -> None:
+    """`tell` hears of each signal, and again if the handler raises an exception: see `Stop.hear`."""
 
     @wrap(_signal, "signal")
     def _(plain: Any, number: Any, handler: Any, /) -> Any:

@@ -5,6 +5,7 @@ clean-up has set events, closed connections and removed files under the other th
 so such an outcome is not history:
 
 * A command or a tool that was under way, and any step that fails, counts as cut short, whatever it gave.
+  But a command's success stands if the signal would have killed it, and the handler has only returned.
 * Any other outcome of another thread stands, but if the clean-up had begun, a doubt parks the resume.
 
 If the script goes on with its work, the signal was no stop, and these are taken back.
@@ -15,6 +16,7 @@ from __future__ import annotations
 from lookahead.process.errors import chain, handled_by
 from lookahead.process.threads import get_ident
 from lookahead.record import facts
+from lookahead.record.trail import TOOL
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -33,6 +35,7 @@ class Stop:
         self.is_under_way = False  # A signal has come, and the script has not gone on with its work since.
         self._is_unwinding = False  # That signal has become an exception.
         self._last_step = 0  # The latest that had begun when a signal came.
+        self._last_command = 0  # The same, for a signal that a command could have caught, or that has raised.
         self._cut: list[int] = []  # The steps whose outcomes stand after all if the script goes on.
         self._ever_cut: list[int] = []
         self._doubt = 0
@@ -41,8 +44,12 @@ class Stop:
         self._doubt_if_fatal: dict[Error, Step] = {}
         self._fatal: list[Error] = []
 
-    def hear(self, has_raised: bool, last_step: int) -> None:
-        """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself."""
+    def hear(self, has_raised: bool, last_step: int, kills_commands: bool) -> None:
+        """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself.
+
+        If the signal `kills_commands`, one that succeeds has not had it.
+        """
+        self._last_command = self._last_command if kills_commands else last_step
         self._last_step, self.is_under_way = last_step, True
         self._position.has_had_signal = True
         self._is_unwinding |= has_raised
@@ -76,6 +83,7 @@ class Stop:
         number = -step.number if starter else step.number
         was_running = step.number <= self._last_step
         is_disturbed = self._is_unwinding or (self._position.has_had_signal and self.is_cleaning_up)
+        heeds_stop &= step.kind == TOOL or is_disturbed or step.number <= self._last_command
         if was_running and (has_failed or heeds_stop):
             self._cut_short(number, is_mains)
         elif is_mains or not self.can_be_resumed:

@@ -38,6 +38,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.record.notes import Key, Note
+    from lookahead.record.past import Past
     from lookahead.script.files.contents import Contents
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.handles import Handles
@@ -56,7 +57,13 @@ _LAST_GLANCES = 500  # Before a park.
 
 class Checkpoints:
     def __init__(
-        self, recorder: Recorder, contents: Contents, handles: Handles, zones: Zones, commands: Collection[int]
+        self,
+        recorder: Recorder,
+        contents: Contents,
+        handles: Handles,
+        zones: Zones,
+        commands: Collection[int],
+        past: Past,
     ) -> None:
         self._recorder, self._handles, self._zones, self._commands = recorder, handles, zones, commands
         self._chunks = Chunks(recorder.parts.link, contents)
@@ -64,7 +71,7 @@ class Checkpoints:
         self._saver = Saver(recorder, authorship, handles, self._chunks)
         self.databases = self._saver.databases
         self._restorer = Restorer(recorder, authorship, handles, self._chunks, self.databases)
-        self._snapshots = Snapshots(recorder, self._restorer, self.changes_of)
+        self.snapshots = Snapshots(recorder, self._restorer, self.changes_of, zones.is_own, self.databases, past)
         self._notes = recorder.earlier.of(notes.CHECKPOINT)
         self._places = {note.key: at for at, note in enumerate(self._notes) if note.key}
         self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
@@ -223,7 +230,7 @@ class Checkpoints:
 
     def saved_during(self, command: int) -> Iterator[Change]:
         """Yield the changes that earlier attempts saved while this command was running."""
-        for note in *self._snapshots.notes, *self._notes:
+        for note in *self.snapshots.notes, *self._notes:
             yield from (one for one in (self.changes_of(note) if command in note.running else ()) if one.how != LEFT)
 
     # The live run.
@@ -278,12 +285,12 @@ class Checkpoints:
     def pass_snapshots(self, count: int) -> None:
         """An earlier release had taken so many snapshots by this command's end."""
         with self._at_work():
-            self._snapshots.apply(count, is_awaited=True)
+            self.snapshots.apply(count, is_awaited=True)
 
     def apply_all(self) -> None:
-        if self._snapshots.notes:
+        if self.snapshots.notes:
             with self._at_work():
-                self._snapshots.apply(len(self._snapshots.notes), is_awaited=False)
+                self.snapshots.apply(len(self.snapshots.notes), is_awaited=False)
         self._apply(len(self._notes), is_there=False)
 
     def catch_up(self) -> None:
@@ -295,7 +302,7 @@ class Checkpoints:
             self._await_threads(_LAST_GLANCES, self._is_settled)
         with self._at_work():
             if not self._is_concluded:
-                self._snapshots.conclude()
+                self.snapshots.conclude()
                 self._restorer.conclude()
                 self._is_concluded = True
 
@@ -310,7 +317,7 @@ class Checkpoints:
     @cached_property
     def _manifests(self) -> dict[tuple[str, ...], Any]:
         """Reading them also tells where each chunk is."""
-        keys = [note.manifest for note in (*self._snapshots.notes, *self._notes) if note.manifest]
+        keys = [note.manifest for note in (*self.snapshots.notes, *self._notes) if note.manifest]
         try:
             with self._at_work():
                 return {manifest: self._chunks.read_manifest(manifest) for manifest in keys}

@@ -89,7 +89,7 @@ class Restorer:
                 self._extra.remove(extra.pop())
                 self._absent[path] = _RENAMED
             elif path in self._made and change.how != DATABASE and not may_replace:
-                if self._is_as(change):  # So what the run did to it next can follow.
+                if self.is_as(change):  # So what the run did to it next can follow.
                     self._doubts.pop(path, None)
                     if _inode(path) not in self._held:
                         self._made.discard(path)
@@ -144,7 +144,7 @@ class Restorer:
                 if aside := kept.get(change.path):
                     with raw.permit:
                         posix.rename(aside, change.path)
-        different = [one for one in changes if one.how != LINK and not self._is_as(one)]
+        different = [one for one in changes if one.how != LINK and not self.is_as(one)]
         read = self._chunks.reader(digest for one in different for digest in one.detail)
         for change in *different, *(one for one in changes if one.how == LINK):
             self._make(read, change)
@@ -190,7 +190,7 @@ class Restorer:
         tally = sum(map(authorship.tally, (change.path, *change.names)))
         return tally == change.tally and not authorship.is_busy(change.path)
 
-    def _is_as(self, change: Change) -> bool:
+    def is_as(self, change: Change) -> bool:
         found = raw.status(change.path, follow=False)
         if not found or found.st_mode != change.mode:
             return not found and change.how == GONE
