@@ -12,10 +12,11 @@ from pathlib import Path
 import pytest
 
 BY_CHANCE = {
-    "handled_signal_voids_finished_commands",
     "stall_locks_shared_sqlite_database",
 }
 FIXED = {
+    "handled_signal_voids_finished_commands",
+    "upgrade_loses_lines_of_pools_commands",
     "busy_thread_outlasts_tracer",
     "c_listing_on_thread_sees_later_files",
     "c_outbox_delivered_twice",
