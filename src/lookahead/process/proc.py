@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
 Task = int | str
 """A process id, or another folder of /proc: "self", "thread-self" or "self/task/ID"."""
+_ALL_BLOCKED = 0x7FFBFEFF  # The first 31 signals, but for SIGKILL and SIGSTOP.
 
 
 def pids() -> list[int]:
@@ -79,9 +80,9 @@ def children(thread: str) -> list[int]:
 
 
 def dies_of(pid: int, signal: int) -> bool:
-    """Tell whether a process neither blocks, ignores nor catches a signal."""
-    masks = status(pid)[29:32]
-    return bool(masks) and not any(int(mask) >> signal - 1 & 1 for mask in masks)
+    """Tell whether a process neither blocks, ignores nor catches a signal. A shell blocks all for a moment to fork."""
+    masks = [int(mask) for mask in status(pid)[29:32]]
+    return bool(masks) and not any(mask >> signal - 1 & 1 for mask in masks[masks[0] == _ALL_BLOCKED :])
 
 
 def resident_bytes(task: Task) -> int:
