@@ -22,6 +22,9 @@ def read_file():
 def take(fd):
     libc.read(fd, ctypes.create_string_buffer(1), 1)
 
+def poll(fd):
+    libc.poll((ctypes.c_int * 2)(fd, 1), 1, 0)
+
 def wait():
     libc.usleep(5000)
 """
@@ -62,10 +65,14 @@ def test_a_lookup_waits_for_a_brief_wait_in_c_beside_another_thread(world, packa
     world.same(package + thread + "ask('first')\nc_code.wait()\nprint(look('/state'))")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it is seen only if the thread loses its core by chance")
-def test_a_lookup_waits_for_a_read_in_c_that_does_not_block(world, package):
+UNCOUNTED = pytest.mark.xfail(raises=AssertionError, strict=False, reason="it shows only if the thread loses its core")
+
+
+@pytest.mark.parametrize("look", ["take", pytest.param("poll", marks=UNCOUNTED)])
+def test_a_lookup_waits_for_a_read_in_c_that_does_not_block(world, package, look):
     answer_by_first(world)
-    world.same(package + "r, w = os.pipe()\nos.write(w, b'.')\nask('first')\nc_code.take(r)\nprint(look('/state'))")
+    start = "r, w = os.pipe()\nos.write(w, b'..'), c_code.take(r), c_code.poll(r), ask('first')\n"
+    world.same(f"{package}{start}c_code.{look}(r)\nprint(look('/state'))")
 
 
 def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):

@@ -9,14 +9,17 @@ code of its own, a pipe, a device, a socket or a child.
 
 from __future__ import annotations
 
+import posix
 import resource
 import sys
+from contextlib import suppress
 from functools import lru_cache
 from resource import getrusage  # Bound before the run replaces it with one that is recorded.
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
+from lookahead.script.files import raw
 from lookahead.script.ordering import native_clients
 
 TYPE_CHECKING = False
@@ -30,14 +33,26 @@ _RUNTIMES_OWN = "_cffi_backend", "cryptography", "msgpack"  # Every run has thes
 _names_in = vars(ModuleType)["__dict__"].__get__  # Unlike `vars`, this does not make a lazy module load.
 _DEFINED = type, FunctionType, BuiltinFunctionType
 _has_means = _has_looked_up_wait = False
-Reading = tuple[int, int, tuple[int, ...]]
-"""A thread, how often it has given up its core, and the counts of the harmless things that also make it do so."""
+Reading = tuple[int, int, tuple[int, ...], int]
+"""A thread, how often it has given up its core, the counts of the harmless things that also do that, and its reads."""
 
 
 def read(link: Link) -> Reading:
     usage = getrusage(_THIS_THREAD)
     harmless = usage.ru_majflt, usage.ru_inblock, usage.ru_oublock, link.trail_kept, len(sys.modules)
-    return get_ident(), usage.ru_nvcsw, harmless
+    return get_ident(), usage.ru_nvcsw, harmless, _count_reads()
+
+
+def _count_reads() -> int:
+    """The thread's calls of `read` before this one, or 0 if no C code can be waiting by one that does not block."""
+    if _has_looked_up_wait or _can_wait(len(sys.modules)):
+        with suppress(OSError):
+            fd = posix.open("/proc/thread-self/io", posix.O_RDONLY | raw.OURS)
+            try:
+                return int(posix.read(fd, 256).split()[5])
+            finally:
+                posix.close(fd)
+    return 0
 
 
 def has_waited_since(before: Reading, link: Link) -> bool:
@@ -45,7 +60,9 @@ def has_waited_since(before: Reading, link: Link) -> bool:
 
     Then it cannot be told, and counts as a wait if the script has C code that names a way to wait.
     """
-    thread, switches, harmless = read(link)
+    thread, switches, harmless, reads = read(link)
+    if thread == before[0] and before[3] and reads > before[3] + 1:
+        return True
     if thread == before[0] and switches == before[1]:
         return False
     if _has_looked_up_wait or _can_wait(len(sys.modules)):
