@@ -36,10 +36,19 @@ notices the loss, and only a backup has the rows. These were weighed:
 
 `pg_checksums` was not used, since it needs a clean shutdown.
 
+## Small tables
+
+For teams, tokens, keys, batches, lost ids, callbacks, quotas, sign-outs and usage, that last option is cheap, and was built. Counting their rows, with the archive
+to bring them back, would have left out clusters with their own PostgreSQL. Putting a row back is not enough: its index entry may point at another row by then, and a standby
+whose page is whole would have it twice. So the table and its indexes are first written anew.
+
+Until a gateway's next count, about a second, a submit, a token, a key or a batch that would be missed waits. A list, a budget or an update by a stale index entry can still be wrong in that time.
+
 ## Limits that follow from the promises
 
 - **Commits wait for the third replica once the primary and a standby have both stopped.** Take a commit that only those two
   had. The standby returns, and cannot tell whether its disk is the one that it had. If it is an older one, the two that run
   lack the commit, and look just as they would if it had never been made. Going on would lose it to one bad disk.
+  Neither etcd nor the gateways can vouch for that disk, unless each commit waits for them too.
 - **A restore cannot know what came after its backup once every disk is lost.** An id that ran later looks like a new one, and a
   run that went further looks like one that did not. So unfinished runs are parked, and only an operator resumes them.

@@ -35,7 +35,7 @@ A gateway with no store answers 503 in words that the client knows, or a command
 ## TLS with no file
 
 A pin in the token or the URL would die with each rotation, which replaces the authority. So the client fetches the authority, with an HMAC under
-the token's hash. Whoever can read the store and also stand in the network could forge that. This client derives no certificate, and so starts sooner.
+the token's hash. Whoever has that hash and stands in the network could forge this, so the store keeps it encrypted. This client derives no certificate, and so starts sooner.
 
 ## Keys
 
@@ -49,4 +49,4 @@ Stored keys now count as the runner's own variables do.
 
 A gateway sends what a script asks for, which could include a request for the gateway's own cloud credentials. Runners already left loopback to the script,
 and now leave link-local addresses to it too. A name may resolve otherwise at the gateway, so for a team's run from another machine the gateway also
-checks the address as it connects. Such requests share no connection with others. This is tested on loopback only.
+checks the address as it connects. Such requests share no connection with others.

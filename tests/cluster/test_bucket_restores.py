@@ -309,11 +309,12 @@ async def test_a_gateway_that_has_missed_a_rotation_does_not_join(new_config):
         await asyncio.gather(new._close(), stale._close())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing counts the rows of the small tables")
-async def test_a_backup_notices_that_the_lost_ids_are_lost(new_config, tmp_path):
+async def test_a_backup_has_the_lost_ids_though_their_table_has_lost_them(new_config, tmp_path):
     async with opened(config := new_config("live")):
         with backup.connect(config) as store:
             store.execute("INSERT INTO lookahead.forgotten VALUES ('paid', '')")
             store.execute("SET session_replication_role = replica; DELETE FROM lookahead.forgotten")
-    with pytest.raises(UsageError):
-        await asyncio.to_thread(backup.backup, config, tmp_path / "backup")
+    await asyncio.to_thread(backup.backup, config, tmp_path / "backup")
+    await asyncio.to_thread(backup.restore, other := new_config("other"), tmp_path / "backup", False)
+    with backup.connect(other) as store:
+        assert store.execute("SELECT id FROM lookahead.forgotten").fetchall() == [("paid",)]

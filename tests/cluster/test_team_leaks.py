@@ -5,11 +5,15 @@ from contextlib import closing, nullcontext
 from functools import partial
 
 import pytest
+from support.clusters import primary
 from support.replicas import Replicas
+from support.teams import Team
 
 from lookahead.cluster import layout
 from lookahead.cluster.backup import backup, restore
 from lookahead.core.addresses import TEAM_NETWORKS, is_open_to_teams, opened_to_teams
+from lookahead.core.callers import hash_of
+from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.gateway.callbacks import may_call_back
 from lookahead.store.schema import Schema
@@ -52,3 +56,10 @@ def test_a_restored_token_is_valid_only_if_the_replaced_store_had_it_valid(tmp_p
         replicas.sql("DROP SCHEMA lookahead CASCADE", store)
         restore(config, file, True)
         assert not replicas.sql("SELECT id FROM tokens WHERE revoked IS NULL", store)
+
+
+def test_the_store_alone_lacks_what_vouches_for_a_certificate_to_a_tokens_client(cluster):
+    team = Team(cluster, "red")
+    with primary(load(cluster.config)) as store:
+        [(stored,)] = store.execute("SELECT hash FROM lookahead.tokens")
+    assert hash_of(team.token) not in stored and team.client.list() == []

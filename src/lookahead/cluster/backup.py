@@ -28,7 +28,7 @@ from lookahead.cluster import backup_objects, programs
 from lookahead.core import disk
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
-from lookahead.store import memory, migrations, rollback
+from lookahead.store import memory, migrations, rollback, spares
 from lookahead.store.bucket import Bucket
 from lookahead.store.primary import Lane, Primary
 from lookahead.store.schema import HAS_VERSION, Schema
@@ -336,6 +336,7 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
     after = [
         first,
         Schema().program,
+        spares.MEND,
         memory.await_gateways([node.name for node in config.of_role("gateway")]),
         "DELETE FROM gateways",
         # A token that the replaced store knows nothing of may have been revoked in the time that the dump lacks.

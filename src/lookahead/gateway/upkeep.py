@@ -9,7 +9,7 @@ from functools import partial
 
 from lookahead.core.config import Config
 from lookahead.core.sealing import Seal
-from lookahead.store import compactor, folders, shelves
+from lookahead.store import compactor, folders, shelves, spares
 from lookahead.store.objects import Unavailable
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane, new_pool
@@ -22,7 +22,7 @@ _PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 1.0, 16.0
 
 
 async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool]) -> None:
-    """Work until cancelled. Every gateway seals runs, and the one that `leads` does the rest."""
+    """Work until cancelled. Every gateway seals runs and mends lost rows, and the one that `leads` does the rest."""
     lane = Lane(store.primary, pool=new_pool(1))
     sealer = Sealer(store, lane, config.seal_after_seconds, config.keep_runs_seconds)
     sweeper = Sweeper(store, lane, config.keep_runs_seconds)
@@ -33,6 +33,7 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
         _repeat(sealer.seal_due, lambda: True),
         _repeat(partial(shelves.renew_plans, lane), leads),
         _repeat(sweeper.sweep, leads),
+        _repeat(partial(spares.mend, lane), lambda: True),
         _repeat(partial(compactor.compact, store.primary, lane), leads),
         *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
     )

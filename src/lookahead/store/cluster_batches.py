@@ -19,7 +19,7 @@ import psycopg
 
 from lookahead.core.api import Conflict, NoBundle, Refused
 from lookahead.core.job import Job
-from lookahead.store import batches, endings
+from lookahead.store import batches, endings, spares
 from lookahead.store.base import Run
 from lookahead.store.batches import BatchStatus, Input
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
@@ -193,7 +193,7 @@ class ClusterBatches:
         return Plan(*fields[: len(Plan._fields)]) if fields else None
 
     async def status(self, name: str) -> BatchStatus:
-        if found := await self._lane.run(f"{_STATUS} WHERE name = %s", [name]):
+        if found := await spares.find(self._lane, "batches", 1, f"{_STATUS} WHERE name = %s", [name]):
             return await self._status(found[0])
         raise batches.unknown(name)
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -13,9 +13,11 @@ from lookahead.core import callers
 from lookahead.core.api import Conflict, Refused
 from lookahead.core.callers import Caller
 from lookahead.core.sealing import Seal
+from lookahead.store import spares
 from lookahead.store.primary import Lane, Primary
 
 MOST_KEYS = 100
+_HASH_BYTES = 32  # An encrypted one is longer.
 _ADD_TEAM = """
     INSERT INTO teams (name) SELECT %(team)s
     WHERE NOT EXISTS (SELECT FROM runs WHERE id >= %(prefix)s AND id < rtrim(%(prefix)s, '/') || '0')
@@ -42,6 +44,7 @@ class Teams:
     def __init__(self, primary: Primary, seal: Seal) -> None:
         self._lane, self._seal = Lane(primary, 2, pool=primary.for_runs), seal
         self._checks = Lane(primary, pool=primary.for_runs)  # No amount of other work for teams holds up a sign-in.
+        self.may_encrypt: Callable[[], bool] = lambda: True  # False while an older gateway has to check tokens too.
 
     async def add(self, team: str) -> None:
         """Make a team, unless it is there."""
@@ -52,7 +55,9 @@ class Teams:
             raise Conflict(f"a new team {team} would get the runs that are named {prefix}...: choose another name")
 
     async def add_token(self, hashed: bytes, role: str, team: str) -> None:
-        values = callers.id_of(hashed), hashed, role, team or None
+        """The hash is encrypted, since whoever has it can pass for a gateway to the token's clients."""
+        token_id = callers.id_of(hashed)
+        values = token_id, self._seal.close(token_id, hashed) if self.may_encrypt() else hashed, role, team or None
         await self._lane.run("INSERT INTO tokens VALUES (%s, %b, %s, %s) ON CONFLICT DO NOTHING", values)
 
     async def tokens(self) -> list[dict[str, Any]]:
@@ -65,18 +70,20 @@ class Teams:
 
     async def revoke(self, token_id: str) -> None:
         statement = "UPDATE tokens SET revoked = coalesce(revoked, now()) WHERE id = %s RETURNING 1"
-        if not await self._lane.run(statement, [token_id]):
+        if not await spares.find(self._lane, "tokens", 1, statement, [token_id]):
             raise Refused("there is no such token: `lookahead cluster token list` shows their ids")
 
     async def holders(self, token_ids: Collection[str]) -> dict[str, tuple[bytes, Caller]]:
         """Return the hash and the caller of each of these tokens that is valid, by its id."""
-        found = await self._checks.run(
+        found = await spares.find(
+            *(self._checks, "tokens", len(token_ids)),
             "SELECT hash, role, coalesce(team, ''), id, max_priority FROM tokens LEFT JOIN teams ON name = team "
             "WHERE id = ANY (%b) AND revoked IS NULL",
             [list(token_ids)],
             barrier=False,
         )
-        return {row[3]: (row[0], Caller(*row[1:])) for row in found}
+        hashes = {row[3]: row[0] if len(row[0]) == _HASH_BYTES else self._seal.open(row[3], row[0]) for row in found}
+        return {row[3]: (hashed, Caller(*row[1:])) for row in found if (hashed := hashes[row[3]])}
 
     async def set_key(self, team: str, name: str, value: str | None, asked: float) -> None:
         """Store a key, or with None delete it. One that was changed after this was `asked` is left alone."""
@@ -93,7 +100,7 @@ class Teams:
     async def keys(self, team: str) -> dict[str, str] | None:
         """Return a team's keys for one of its runs, or None if any was encrypted under another secret."""
         keys, statement = {}, "SELECT name, value FROM team_keys WHERE team = %s AND value NOTNULL"
-        for name, sealed in await self._lane.run(statement, [team], barrier=False):
+        for name, sealed in await self._lane.run(f"{statement} AND has_all_rows('team_keys')", [team], barrier=False):
             if (value := self._seal.open(f"{team} {name}", sealed)) is None:
                 return None
             keys[name] = value.decode()
