@@ -30,4 +30,11 @@ A script checks its lease and then writes to a shared file. If it is frozen betw
 | A kernel timer that kills the script when its lease ends | It would also kill one whose write is only slow. On a network file system the data is in the frozen machine's cache by then, and goes out on waking |
 | Wait until the old script is known to have ended, and park otherwise | Sound, but a lost machine looks like a frozen one. The record can place a write only to within a commit, about a thousand times the window, so a thousand runs would park for each repeat that it prevents |
 
-So across machines no check by the script can close it. It takes fencing by the file server, or that wait.
+So across machines no check by the script can close it. But a script waits for the store to have a note before it opens a shared file or begins to append, and a resume parks on such a note.
+A probe that froze the script at its write parked, and `tests/faults/test_late_nodes.py` has that case.
+
+## A gateway that is frozen just after its check
+
+It sends that one request on waking. A side effect's intent is saved by then, so nobody else sends it, and `settle` and `retry` are refused for a day unless forced.
+So this repeats only a read. A kernel timer that kills the gateway between its check and its write would have to run out within the 0.5 s of the quickest takeover,
+and would then kill gateways that are only short of CPU, which is how a cluster collapses. It was not built.

@@ -2,8 +2,8 @@
 
 import asyncio
 import os
+import re
 import shutil
-from pathlib import Path
 
 import pytest
 from support.clusters import primary, running_cluster, wait_for_archive
@@ -39,6 +39,7 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
         cluster.command("backup", file)
         client.delete_batch("nightly")
         client.wait_batch(client.submit_batch(script, [], each=["c"], name="nightly"))
+        cluster.command("backup", data / "archive1/lookahead-replaced-0.backup")  # As a restore leaves if it is killed.
         client.run(script, run_id="later")
         with primary(config) as store:
             for _ in range(2):
@@ -67,9 +68,9 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
 
         shutil.rmtree(whole.folder)
         assert "The replaced store had more of later, nightly.1" in restore(file, "--backup-only")
-        with pytest.raises(AssertionError, match="an earlier restore replaced a store that had more"):
+        with pytest.raises(AssertionError, match="an earlier restore replaced a store that had more") as refusal:
             restore()
-        restore(max(Path(data, "archive1").glob("lookahead-replaced-*"), key=os.path.getmtime), "--backup-only")
+        restore(re.search(r"restore (\S+) with --backup-only", str(refusal.value))[1], "--backup-only")
         assert runs() == everything
 
         with primary(config) as store:  # As a page of zeros does on every replica, once it is written to.

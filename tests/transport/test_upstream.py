@@ -259,3 +259,12 @@ async def test_a_clients_idle_connection_does_not_keep_a_guess_from_a_server_tha
         await parts_of(upstream, request, True, run="a")
         assert (await parts_of(upstream, request, run="a", is_early=lambda: True))[0].data == b"hello"
         upstream.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check and write are one step")
+async def test_a_gateway_that_is_paused_just_after_its_last_check_sends_nothing(upstream, server):
+    leased = asyncio.Event()
+    upstream.ready = leased.wait
+    leased.set()
+    with suppress(TimeoutError):
+        assert not await asyncio.wait_for(parts_of(upstream, get(server, "echo"), leaving=leased.clear), 30)

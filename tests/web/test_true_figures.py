@@ -137,3 +137,49 @@ def test_a_call_that_is_lost_with_its_runner_is_not_blamed_on_the_server(browser
     assert client.wait(run).code == 0
     visit(browser, cluster, f"/run?id={run}")
     assert "its runner was lost" in part(browser, "#findings") and "server refused" not in part(browser, "#findings")
+
+
+def test_a_wait_for_a_rate_is_named_and_stays_so_once_the_quota_has_changed(browser, cluster, scripts, sim):
+    cluster.command("quota", "rated=20,1rpm")
+    client = Client(cluster.config)
+    run = client.submit(scripts.write(ASK + "ask(ask(ask('first')))"), ["rated"], env=sim.env("rated"))
+    wait_until(lambda: sim.log("rated"), 120)
+    visit(browser, cluster, f"/run?id={run}")
+    for _ in range(2):
+        before = part(browser, "#phases")
+        WebDriverWait(browser, 60).until(lambda _, before=before: part(browser, "#phases") != before)
+    cluster.command("quota", "rated=6000rpm")
+    assert client.wait(run).code == 0
+    cluster.command("quota", "--remove", "rated")
+    cluster.command("quota", "rated=1")
+    visit(browser, cluster, f"/run?id={run}")
+    assert "for the rate of 1 requests a minute" in part(browser, "#findings")
+    assert "for a slot" not in part(browser, "#findings")
+
+
+def test_two_answers_are_shown_apart_and_usage_that_was_not_stated_is_an_estimate(browser, cluster, scripts, sim):
+    source = """
+        import openai
+        ask, messages = openai.OpenAI().chat.completions.create, [{"role": "user", "content": "Why?"}]
+        ask(model="whole", messages=messages, n=2)
+        list(ask(model="streamed", messages=messages, stream=True))
+    """
+    client = Team(cluster, "unstated").client
+    assert client.run(scripts.write(source), env=sim.env("unstated"), run_id="r").code == 0
+    visit(browser, cluster, "/calls?id=" + quote("team:unstated/r"))
+    assert re.search(r"\[answer 1\].*\[answer 2\]", part(browser, "main"), re.DOTALL)
+    wait_until(lambda: len(client.usage()["usage"]) == 2, 60)
+    visit(browser, cluster, "/usage")
+    rows = (row for row in part(browser, "#usage").splitlines() if row.startswith("unstated"))
+    assert {row.split()[2]: "about" in row for row in rows} == {"whole": False, "streamed": True}
+
+
+def test_a_second_park_names_its_line(browser, cluster, scripts):
+    client = Client(cluster.config)
+    source = "import os\nfrom lookahead import tool\nvalue = tool(lambda: os.kill(os.getpid(), 9))()\nvalue[0]"
+    run = client.submit(scripts.write(source))
+    assert client.wait(run).run.state == "parked"
+    client.settle(run, done=True, value=1)
+    assert client.wait(run).run.state == "parked"
+    visit(browser, cluster, f"/run?id={run}")
+    assert ".py:4: the script raised TypeError" in part(browser, "#trouble")

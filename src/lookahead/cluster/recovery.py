@@ -134,16 +134,22 @@ class Restore:
                 f"the store has more of {some(runs)} than the archive, so nothing was changed: start the archive node "
                 f"and let it catch up. To do without, give {served.source.name} as --chain, or use --backup-only"
             )
-        for number, replaced in enumerate(sorted(self._workplace.glob(_REPLACED.format("*")))):
+        fuller: dict[Path, Holdings] = {}
+        for number, replaced in enumerate(sorted(self._workplace.glob(_REPLACED.format("*")), reverse=True)):
             if file and replaced.samefile(file):
                 continue
             _load_beside(replaced, served.scratch, database := f"replaced{number}")
             with served.scratch.connect(database) as earlier:
-                if runs := only_in(Holdings.of(earlier)):
-                    raise UsageError(
-                        f"an earlier restore replaced a store that had more of {some(runs)}, so nothing was changed: "
-                        f"restore {replaced} with --backup-only to get that store back, or move that file away"
-                    )
+                fuller |= {replaced: had} if only_in(had := Holdings.of(earlier)) else {}
+        if fuller:
+            others = [other.unexpired(self._config.keep_runs_seconds) for other in (*fuller.values(), *offers)]
+            lacking = {path: {run for other in others for run in had.lacks(other)} for path, had in fuller.items()}
+            best = min(lacking, key=lambda path: len(lacking[path]))
+            raise UsageError(
+                f"an earlier restore replaced a store that had more of {some(only_in(fuller[best]))}, so nothing was "
+                f"changed: restore {best} with --backup-only to get that store back, or move that file away"
+                + f". It lacks all or part of {some(lacking[best])}, which other sources have" * bool(lacking[best])
+            )
 
     def _live(self) -> Holdings | None:
         with suppress(psycopg.Error), backup.connect(self._config) as store:  # It may be damaged, or of an old release.

@@ -126,7 +126,8 @@ def findings(
 
 def _as_they_were(settings: Settings, spans: Sequence[Span]) -> Settings:
     """A cluster's quotas may have been changed since the run, whose spans say what they were."""
-    limits = {span.quota: span.limits for span in spans if span.quota and span.limits}
+    by_wait = sorted(spans, key=lambda span: span.waited)  # A quota may have changed, so the longest wait tells.
+    limits = {span.quota: span.limits for span in by_wait if span.quota and span.limits}
     slots = {**settings.quotas, **{name: sizes[0] for name, sizes in limits.items()}}
     rates = {**settings.rates, **{name: rated(*(size or None for size in sizes[1:])) for name, sizes in limits.items()}}
     return settings._replace(
