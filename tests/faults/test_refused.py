@@ -52,6 +52,20 @@ def pay(client=http):
 def vote():
     return [pay() for _ in range(2)].count(200) * 100
 
+def insist(client=http, note=int):
+    for attempt in range(5):
+        if (status := pay(client)) != 429:
+            return status
+        note()
+
+async def insist_in_a_task():
+    async with httpx.AsyncClient(base_url=http.base_url, headers=http.headers, timeout=600) as client:
+        while True:
+            try:
+                return (await client.post("/tools/notify", json={"text": "pay"})).raise_for_status().status_code
+            except httpx.HTTPStatusError:
+                await asyncio.sleep(0.1)
+
 ORDER = {"model": "sim", "store": True, "messages": [{"role": "user", "content": "pay"}]}
 
 def with_sdk(**options):
@@ -90,8 +104,19 @@ def payments(place):
     return sum("pay" in str(call["args"]) for call in place.calls())
 
 
-@pytest.mark.parametrize("call", ["with_sdk(http_client=own)", "tool(with_sdk)()", "asyncio.run(with_async_sdk())"])
-def test_a_client_that_retries_it_goes_on(place, call):
+@pytest.mark.parametrize(
+    "call",
+    [
+        "with_sdk(http_client=own)",
+        "tool(with_sdk)()",
+        "asyncio.run(with_async_sdk())",
+        "insist()",
+        "insist(own)",
+        "tool(insist)()",
+        "asyncio.run(insist_in_a_task())",
+    ],
+)
+def test_a_script_or_client_that_retries_it_goes_on(place, call):
     start_refused(place, f"print({call})", times=2)
     assert (place.finish(), payments(place)) == ("200\n", 3)
 
@@ -100,6 +125,7 @@ def test_a_client_that_retries_it_goes_on(place, call):
     "line",
     [
         "print(pay(own))",
+        "print(insist(note=print))",
         "print(tool(prefetch=True)(pay)(own))",
         "print(pay(), flush=True)",
         "print(pay(), file=open('results', 'a'), flush=True); print(open('results').read(), end='')",
@@ -122,8 +148,8 @@ def test_the_next_turn_of_a_loop_is_not_taken_for_a_retry(place):
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 3), settled.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the script's own retry cannot be told from its next vote")
-def test_a_script_whose_own_loop_retries_it_goes_on(clustered):
+@pytest.mark.xfail(raises=AssertionError, reason="only a loop statement is known for a retry")
+def test_a_script_whose_generator_retries_it_goes_on(clustered):
     start_refused(clustered, "print(next(status for status in iter(pay, None) if status != 429))")
     assert clustered.finish() == "200\n"
 

@@ -1,4 +1,4 @@
-"""What a script's source says of its timed waits and of its readings of a clock."""
+"""What a script's source says of its timed waits, its retries and its readings of a clock."""
 
 import sys
 from contextlib import suppress
@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from lookahead.process import origin
-from lookahead.script.boundary import comparisons, periods
+from lookahead.script.boundary import comparisons, periods, retry_loops
 
 
 class Found(BaseException):
@@ -60,6 +60,28 @@ def test_which_waits_only_pace_a_loop(tmp_path, loop):
 def test_a_loop_that_starts_what_it_waits_for_is_retrying(tmp_path):
     place = at_call(tmp_path, "while True:\n int()\n if it.wait(1): break", origin.place)
     assert periods.is_period(place, [(place[0], 9)]) and not periods.is_period(place, [(place[0], 2)])
+
+
+RETRIES = [
+    "for n in range(3):\n try: r = it.post(); break\n except OSError as e: time.sleep(2**n)",
+    "for n in range(3):\n r = it.post()\n if r.status_code in (429, 503):\n  log.info(n); continue\n break",
+    "while not it.post().ok: time.sleep(1)",
+    "while True:\n if (r := it.post()).ok:\n  got.append(r); break\n delay *= 2",
+]
+NO_RETRIES = [
+    "for n in range(7):\n if (r := it.post()).ok: votes.append(r)",
+    "for n in range(7):\n if it.post().status_code == 500: break",
+    "for n in range(7):\n r = it.post()\n if r.ok and r.text == 'yes': break",
+    "for n in range(3):\n if it.post().ok: break\nprint(n)",
+    "for n in range(3):\n try: it.post(); break\n except OSError as e: errors.append(e)",
+    "while not it.post().ok: stats.failures += 1",
+    "[it.post() for _ in range(3)]",
+]
+
+
+@pytest.mark.parametrize("loop", RETRIES + NO_RETRIES)
+def test_which_loops_only_retry_their_call(tmp_path, loop):
+    assert retry_loops.is_retried_at(at_call(tmp_path, loop, origin.place)) == (loop in RETRIES)
 
 
 MISSED = [

@@ -116,6 +116,16 @@ CROWDS = {
         with ThreadPoolExecutor(4) as pool:
             print(sum(pool.map(job, range(4))))
     """,
+    "a request, then a socket": """
+        @tool(quota="box")
+        def job(n):
+            requests.get(URL + "/token")
+            with __import__("socket").create_connection(URL[7:].split(":")) as link:
+                link.sendall(b"GET /work HTTP/1.0\\r\\n\\r\\n")
+                return link.makefile("rb").read().partition(b"\\r\\n\\r\\n")[2].count(b"\\n")
+
+        print(sum(ThreadPoolExecutor(4).map(job, range(4))))
+    """,
     "a generator": """
         @tool(quota="box")
         def job():
@@ -161,7 +171,6 @@ def test_the_server_never_has_more_than_the_quota(scripts, box, name):
     assert (run(scripts, box, CROWDS[name], 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(reason="a wait for a slot would stop the loop, or count in a timeout", raises=AssertionError)
 @pytest.mark.parametrize(
     "work",
     [
@@ -177,7 +186,6 @@ def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box, work):
     assert (run(scripts, box, ASYNC_CROWD.format(work), 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(reason="a task that has given its slot up cannot wait at its socket", raises=AssertionError)
 def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box):
     source = """
         @tool(quota="box")
@@ -203,23 +211,18 @@ def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scr
     assert box.peak == 1
 
 
-@pytest.mark.xfail(reason="a tool whose socket may be at work lends its slot to its threads", raises=AssertionError)
 def test_a_tools_own_threads_keep_to_its_quota_after_a_socket(scripts, box):
     connect = '__import__("socket").create_connection(URL[7:].split(":")).close()'
     source = CROWDS["a tool's own threads, after a command"].replace('subprocess.run(["true"])', connect)
     assert (run(scripts, box, source, 1), box.peak) == ("12\n", 1)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="nobody can tell that a socket's call has ended, so its slot gives way only after 10 minutes",
-)
 def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_for(scripts, box):
     source = """
         @tool(quota="box")
         def job():
             __import__("socket").create_connection(URL[7:].split(":")).close()
-            return begun.set() or asked.wait(5)
+            return begun.set() or asked.wait(120)
 
         begun, asked = (__import__("threading").Event() for _ in range(2))
         waiting = ThreadPoolExecutor().submit(job)
@@ -321,6 +324,16 @@ NESTED = {
         with subprocess.Popen(["cat"], stdin=subprocess.PIPE):  # It is not the tool's.
             ThreadPoolExecutor().submit(job), begun.wait()
             print(len([ask() for _ in range(3)])), asked.set()
+    """,
+    "with a socket open": """
+        @tool(quota="box")
+        def job():
+            with __import__("socket").create_connection(URL[7:].split(":")):
+                begun.set(), asked.wait()
+
+        begun, asked = (__import__("threading").Event() for _ in range(2))
+        ThreadPoolExecutor().submit(job), begun.wait()
+        print(len([ask() for _ in range(3)])), asked.set()
     """,
     "behind a stream of requests": """
         @tool(quota="box")

@@ -144,27 +144,23 @@ class Dropping(Provider):
         await asyncio.sleep(3)
         if key.startswith("run"):
             yield Part(key, 0, b"", True, Head(200, "", ()))
+        elif self.kind == 500:
+            yield Part(key, 0, b"", True, Head(500, "", ()))
         elif self.kind == "garbled":
             yield Part(key, 0, b"SSH-2.0", True, Head(502, "", (), ""))
         else:
             yield Part(key, 0, b"", True, None, Failure(self.kind, ""))
 
 
-@pytest.mark.parametrize(
-    "expected",
-    [
-        "disconnected",
-        502,
-        pytest.param("parked", marks=pytest.mark.xfail(reason="a broken connection says nothing of load")),
-    ],
-)
-def test_a_side_effect_loses_its_connection_beside_guesses(expected):
+@pytest.mark.parametrize("guesses", [1, 10])
+@pytest.mark.parametrize(("kind", "alone"), [("disconnected", "disconnected"), ("garbled", 502), (500, 500)])
+def test_a_side_effect_fails_beside_guesses_with_no_word_of_load(kind, alone, guesses):
     async def scenario(fleet):
-        (run := Run(fleet, "run")).guess(run.keys(10 if expected == "parked" else 1))
+        (run := Run(fleet, "run")).guess(run.keys(guesses))
         await asyncio.sleep(1)
         return await outcome(run, "order")
 
-    assert play(scenario, Dropping(kind="garbled" if expected == 502 else "disconnected")) == expected
+    assert play(scenario, Dropping(kind=kind)) == (alone if guesses == 1 else "parked")
 
 
 def test_a_read_that_times_out_long_after_another_gateways_guesses_goes_only_once_more():

@@ -90,12 +90,11 @@ class Slow(Provider):
         yield Part(key, 1, b"data: [DONE]\n\n", True)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the stream drains in the seat, and guesses have the other slots")
 def test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses():
     async def scenario(fleet):
         session = (run := Run(fleet, "run")).script.session
         await session.open(fresh=True)
-        session.receive(Need("stream", CALL, chat()))
+        session.receive(Need("stream", CALL, chat(stream=True)))
         run.guess(run.keys(3))
         await asyncio.sleep(2)
         session.receive(Leave("stream")), session.receive(Need("next", CALL, chat()))

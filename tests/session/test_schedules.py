@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections import Counter
+from math import inf
 
 import pytest
 from support.attempts import Attempt, MemoryStore
@@ -21,13 +22,21 @@ class Server:
     def __init__(self, rng, limit):
         self.rng, self.limit, self.busy, self.tries, self.sent = rng, limit, 0, 0, Counter()
         self.failed_effects = set()  # Only these may park a run, since guesses may be the cause.
+        self.guessing, self.guessed_at, self.hung_up_at = 0, -inf, -inf
 
-    async def send(self, key, request, *, effect=False, **_):
+    def may_blame_guesses(self, sent_at, status):
+        """Tell whether a guess was here beside a call, or as long before it as docs/quota.md allows."""
+        before = {429: 60, 503: 2}.get(status, 0)
+        return self.guessing or self.guessed_at >= sent_at - before or self.hung_up_at >= sent_at - 60
+
+    async def send(self, key, request, *, effect=False, is_early=bool, **_):
         rng, run = self.rng, request.headers[0][1].removeprefix("Bearer ")
         self.sent[request.headers[0], key] += 1
         self.tries += 1
         name, roll, pieces = f"{key}#{self.tries}".encode(), rng.random(), rng.choice([1, 1, 4])
         self.busy += not effect
+        sent_at, is_guess, last = time.monotonic(), is_early(), None
+        self.guessing += is_guess
         if self.limit and self.busy > self.limit.slots:
             raise SystemExit("the server is over its quota")  # The gateway would catch an Exception.
         try:
@@ -37,17 +46,21 @@ class Server:
                 if seconds > request.read_timeout or (roll < 0.05 and number == pieces - 1):
                     kind = "read_timeout" if roll > 0.5 else "disconnected"
                     last = Part(key, number, b"", True, None, Failure(kind, ""))
-                    if effect and not number:
+                    if effect and not number and self.may_blame_guesses(sent_at, 0):
                         self.failed_effects.add((run, key))
                     break
                 head = None if number else Head(rng.choice([429, 503]) if roll < 0.15 else 200, "", ())
-                if effect and head and head.status != 200:
+                if effect and head and head.status != 200 and self.may_blame_guesses(sent_at, head.status):
                     self.failed_effects.add((run, key))
                 last = Part(key, number, name, number == pieces - 1, head)
                 if not last.last:
                     yield last
         finally:
             self.busy -= not effect
+            self.guessing -= is_guess
+            if is_guess:
+                self.guessed_at = time.monotonic()
+                self.hung_up_at = self.hung_up_at if last and not last.failure else self.guessed_at
         yield last
 
     def release(self, *_):

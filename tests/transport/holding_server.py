@@ -27,6 +27,10 @@ class _Handler(BaseHTTPRequestHandler):
             self.wfile.write(CHUNKED + chunk(b"one\n" if route == "stream" else b": ping\r\n\r\n"))
             if not server.holds or self.await_event(f"release/{name}", name):
                 self.wfile.write(chunk(b"two\n") + chunk(b""))
+        elif route == "ticks":
+            self.wfile.write(CHUNKED)
+            while not select.select([self.connection], [], [], 0.5)[0]:
+                self.wfile.write(chunk(b"tick\n"))
         else:
             self.wfile.write(reply(b"answered"))
 

@@ -488,6 +488,14 @@ def test_a_resume_does_not_wait_for_the_end_of_a_silent_feed(resumed):
     assert resumed(source) == "b'one\\n'\n"
 
 
+def test_a_resume_does_not_wait_for_the_end_of_a_feed_that_keeps_sending(resumed):
+    source = """
+        line = next(feed := urllib.request.urlopen(URL + "/ticks/feed"))
+        post("note"), crash(), print(line)
+    """
+    assert resumed(source) == "b'tick\\n'\n"
+
+
 def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(resumed):
     source = """
         async def main():

@@ -3,10 +3,13 @@
 import itertools
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from support.scripts import overlap
 from transport.odd_server import CLOSED, KEPT_OPEN, reply
+
+from lookahead.transport import bridge, places
 
 CHAT = ["--prefetch", "POST */chat/completions", "--prefetch", "POST /v1/messages"]
 
@@ -288,21 +291,15 @@ def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):
     assert overlap(calls) >= 3
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="A wait for aiohttp's pool is excused only by the delays of the last 256 requests in it.",
-)
-def test_a_quota_times_out_no_request_of_a_large_aiohttp_batch(scripts, start_sim):
-    scripts.sim = start_sim(latency={"ask": 0.06})
-    rest = """import aiohttp, asyncio
-        async def ask(session, n):
-            async with session.post(URL, json={"messages": [user(str(n))]}, headers=KEY) as response:
-                await response.read()
-        async def main():
-            options = {"connector": aiohttp.TCPConnector(limit=3), "timeout": aiohttp.ClientTimeout(26)}
-            async with aiohttp.ClientSession(**options) as session:
-                await asyncio.gather(*(ask(session, n) for n in range(1100)))
-        asyncio.run(main())
-    """
-    path = script_with(scripts, "urllib", rest)
-    assert scripts.ahead(path, options=[*CHAT, "--quota", "model=1", "--sequential"]).code == 0
+def test_a_long_wait_for_aiohttps_pool_is_excused_like_its_last_part(monkeypatch):
+    """Each of 1,000 requests ahead had the pool for a second, and waited half of that for a slot."""
+    monkeypatch.setattr(places, "monotonic", lambda: now)
+    monkeypatch.setattr(bridge, "delay_of", lambda keys, pooled, ahead: min(pooled, len(ahead) / 2))
+    now, connector = 0, SimpleNamespace()
+    watch = places.Watch()
+    watch.pool = places.places_of(connector)
+    while now < 1000:
+        (place := places.Place(connector)).line = SimpleNamespace(key="key")
+        now += 1
+        place.leave()
+    assert watch.delay() == 500

@@ -215,15 +215,21 @@ KINDS = {
     "ration": Kind(ration, ("provider",), "it limits requests a minute, and says so in rate-limit headers"),
     "overload": Kind(overload, ("provider",), "it answers every model call with 529"),
 }
+USURP = "usurp:gateway"
 NAMES = [f"{name}:{target}" for name, kind in KINDS.items() for target in kind.targets]
 
 
 def matching(pattern: str) -> list[str]:
-    """No wildcard draws `usurp`, since that needs a longer lease than the one that ships."""
-    drawn = (name for name in NAMES if pattern.startswith("usurp") or not name.startswith("usurp"))
+    """A wildcard leaves `USURP` to a trial of its own, since that needs a longer lease than the one that ships."""
+    drawn = (name for name in NAMES if pattern.startswith("usurp") or name != USURP)
     if names := [name for name in drawn if fnmatch(name, pattern)]:
         return names
     raise UsageError(f"no fault is called {pattern!r}: `lookahead chaos faults` lists them")
+
+
+def leave_usurp(patterns: Sequence[str]) -> bool:
+    """Tell whether these patterns ask for `USURP`, but only by a wildcard."""
+    return any(fnmatch(USURP, each) for each in patterns) and not any(USURP in matching(each) for each in patterns)
 
 
 def comes_alone(name: str) -> bool:

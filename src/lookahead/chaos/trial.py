@@ -41,7 +41,7 @@ class Trial(msgspec.Struct):
 
 def conduct(trial: Trial) -> None:
     folder = Path(trial.folder)
-    usurps = any("usurp:gateway" in faults.matching(pattern) for pattern in trial.patterns)
+    usurps = any(faults.USURP in faults.matching(pattern) for pattern in trial.patterns)
     settings = {"lease_seconds": staged.LEASE_SECONDS} if usurps else {}
     lab = Lab(folder / "cluster", trial.runners, trial.gateways, Quota(trial.quota, trial.cancellable), **settings)
     lab.start(lab.roles)

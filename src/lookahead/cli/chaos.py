@@ -25,6 +25,7 @@ from lookahead.sim.client import SimClient
 
 COUNT = click.IntRange(1)
 SHOWN = 5
+_USURPED = "usurp"  # The folder of a second trial, inside the first one's.
 _out = click.option("--out", type=click.Path(file_okay=False, path_type=Path), help="A new folder for the record.")
 _clients = click.option("--clients", type=COUNT, default=8, help="Runs in progress at once.")
 _scripts = click.option(
@@ -61,14 +62,23 @@ def chaos(context: click.Context, /, out: Path | None, as_json: bool, steps: int
     if context.invoked_subcommand:
         return
     names = {name for pattern in options["patterns"] for name in faults.matching(pattern)}
+    usurps = steps is None and faults.leave_usurp(options["patterns"])
     if steps is None:
         steps = 8 if options["patterns"] == ("*",) else len(names)
     options["scripts"] = choose(options["scripts"], has_database=True)
     folder = _new_folder(out)
-    trial = msgspec.json.encode(Trial(str(folder), steps=steps, **options)).decode()
-    if subprocess.run(isolated([sys.executable, "-m", Trial.__module__, trial])).returncode:
-        raise UsageError(f"the trial did not end: see the message above, and the nodes' logs in {folder}/cluster/logs")
+    _conduct(Trial(str(folder), steps=steps, **options))
+    if usurps:
+        options["patterns"] = (faults.USURP,)
+        _conduct(Trial(str(_new_folder(folder / _USURPED)), steps=1, **options))
     _report(folder, as_json)
+
+
+def _conduct(trial: Trial) -> None:
+    command = [sys.executable, "-m", Trial.__module__, msgspec.json.encode(trial).decode()]
+    if subprocess.run(isolated(command)).returncode:
+        logs = f"{trial.folder}/cluster/logs"
+        raise UsageError(f"the trial did not end: see the message above, and the nodes' logs in {logs}")
 
 
 @chaos.command("faults")
@@ -130,12 +140,13 @@ def _new_folder(out: Path | None) -> Path:
 
 
 def _report(folder: Path, as_json: bool) -> None:
-    violations, record = check(folder), Record.load(folder)
-    runs = record.runs.values()
+    folders = [folder, *folder.glob(_USURPED)]
+    violations, records = [one for each in folders for one in check(each)], list(map(Record.load, folders))
+    runs = [run for record in records for run in record.runs.values()]
     totals = {
         "runs": len(runs),
         "calls": sum(len(run.served) for run in runs),
-        "faults": len(record.faults or ()),
+        "faults": sum(len(record.faults or ()) for record in records),
         "parked": sum(any(answer.code == PARKED for answer in run.answers) for run in runs),
     }
     hits = count_hits(folder)

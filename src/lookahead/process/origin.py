@@ -144,6 +144,16 @@ def library_call() -> FrameType | None:
     return found
 
 
+def callers() -> list[tuple[FrameType, Place | None]]:
+    """Return the `library_call`, if there is one, and then each of the user's frames with its present place."""
+    found: list[tuple[FrameType, Place | None]] = [(frame, None)] if (frame := library_call()) else []
+    frame = sys._getframe(1)
+    while frame:
+        found += [(frame, place(frame))] if is_users(frame.f_code.co_filename) else []
+        frame = frame.f_back
+    return found
+
+
 def is_called_by_script() -> bool:
     """Whether the innermost frame that is not the runtime's is the user's."""
     frame: FrameType | None = sys._getframe(1)

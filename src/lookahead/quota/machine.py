@@ -5,7 +5,8 @@
     guess ─> HOPING ──> GUESSING ──────────────┘
 
 Each live run has a seat: a slot that no guess may take. So its next needed call finds a free slot, even
-if the server ignores hang-ups. `seats` says when guesses may borrow one.
+if the server ignores hang-ups. `seats` says when guesses may borrow one. A stream that the script leaves drains in
+that seat, so a quota that has no cluster's reserve keeps one more slot while it may have streams.
 """
 
 from __future__ import annotations
@@ -131,6 +132,7 @@ class Quota(Generic[H]):
         """Under a limit by the minute, guesses leave room for this many more runs than are seated."""
         self.limit = limit
         self.hold_guesses = False  # Set while a needed call or a new run waits for another share of this quota.
+        self.streams: dict[str, bool] = {}  # By tool: whether its answers may be streams, which a script may leave.
         self._claims: dict[H, _Claim] = {}
         self.congestion = Congestion()  # Tell it what the server says. It hears of starts and ends from here.
         self.teams = TeamUse()  # Tell it the teams' weights at this gateway.
@@ -364,7 +366,8 @@ class Quota(Generic[H]):
         self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
         passed_over: list[H] = []
         self._review_shelf(now)
-        while self._may_guess() and self._committed() < slots - self.limit.reserve and self._paced_to < now:
+        reserve = max(self.limit.reserve, self.drains and self.limit.goal is None and any(self.streams.values()))
+        while self._may_guess() and self._committed() < slots - reserve and self._paced_to < now:
             if len(todo) >= last:
                 self._is_rationed = True
                 break
@@ -392,7 +395,7 @@ class Quota(Generic[H]):
             todo.append(Start(holder))
         for holder in passed_over:
             self.rank(holder, self._claims[holder].odds)
-        is_full = self._committed() >= slots - self.limit.reserve
+        is_full = self._committed() >= slots - reserve
         if is_full and self._hoping and self._claims[self._hoping.best()].odds >= SURE:
             self.backlog.note_full(now)
         return todo

@@ -26,6 +26,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
     from types import ModuleType
+    from typing import Any
 
     from lookahead.transport.routes import Routes
 
@@ -44,7 +45,7 @@ class Line:
         self.key = ""  # Of its step, once it has one.
         self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.
         self.is_read_ahead = False  # It is the library that waits for more, and not the script.
-        self.caller: object = None  # The task's `origin.library_call`, while it waits for the answer to begin.
+        self.callers: list[Any] = []  # The task's `origin.callers`, while it waits for the answer to begin.
         self.deadline = 0.0  # By when the waiting task will hang up, if that is known.
         self.await_loop: Callable[[], object] = bool  # Returns once a cancellation under way has reached the task.
 

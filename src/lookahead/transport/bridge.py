@@ -154,7 +154,7 @@ class AsyncAnswer:
                 loop.call_soon(ready.set)
 
         self.line.deadline = transport.trios_deadline()
-        self.line.caller = None if self._has_head else origin.library_call()
+        self.line.callers = [] if self._has_head else origin.callers()
         self._asks.put((step, deliver))
         try:
             self._deliver = deliver
@@ -167,7 +167,7 @@ class AsyncAnswer:
             self.close()
             raise
         finally:
-            self.line.caller = None  # Its variables may hold this answer.
+            self.line.callers = []  # Their variables may hold this answer.
         return outcome[0]
 
 

@@ -24,7 +24,7 @@ class Place:
 
     def __init__(self, connector: Any) -> None:
         self.line: Line | None = None
-        self.left_at, self._key = math.inf, ""
+        self.taken_at, self.left_at, self._key = monotonic(), math.inf, ""
         places_of(connector).append(self)
 
     @property
@@ -62,7 +62,10 @@ class Watch:
 
         pooled = (self.connected or monotonic()) - self.began
         keys, ahead = ([one.key for one in places if one.key] for places in (self.own, self._ahead()))
-        return delay_of(keys, pooled, ahead) if keys or ahead else 0.0
+        if len(places := self._ahead()) < _MOST_PLACES:
+            return delay_of(keys, pooled, ahead) if keys or ahead else 0.0
+        known = max(LEAST_DELAY, self.began + pooled - places[0].taken_at)  # Those before are taken to be like these.
+        return delay_of(keys, 0.0, []) + delay_of([], known, ahead) * pooled / known
 
     def _ahead(self) -> list[Place]:
         """Those that held the pool's places while it waited for one."""

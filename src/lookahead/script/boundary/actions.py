@@ -45,7 +45,9 @@ class Actions:
         if kind == audit.SOCKET:
             self._fence.connecting(subject)
         if kind in (audit.PROCESS, audit.SOCKET):
-            self._fence.strays.stray(f"a {kind}")
+            self._fence.strays.stray(
+                f"a {kind}", is_open(subject) if kind == audit.SOCKET and hasattr(subject, "__weakref__") else None
+            )
             if not scope.body:
                 self._writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
         else:

@@ -127,7 +127,7 @@ class Turn:
         blocks = [getattr(outer, name, None) for name in ("body", "orelse", "finalbody")]
         block: list[Any] = next((block for block in blocks if isinstance(block, list) and inner in block), [inner])
         self._then(block[block.index(inner) + 1 :])
-        if isinstance(outer, ast.If) and inner is outer.test:
+        if isinstance(outer, ast.Return) or (isinstance(outer, ast.If) and inner is outer.test):
             self._then([outer])
         elif isinstance(outer, ast.While) and inner is outer.test and self.truth(outer.test) is not False:
             self._then(outer.body)

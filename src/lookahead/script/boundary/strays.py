@@ -6,6 +6,8 @@ from lookahead.process import origin
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from lookahead.script.heir import Heir
     from lookahead.script.ordering.waits import Waits
     from lookahead.script.ordering.writes import Writes
@@ -18,7 +20,7 @@ class Strays:
         self._steps, self._waits, self._writes, self._heir = steps, waits, writes, heir
         self._seen: set[tuple[str, str]] = set()  # Outside tools, in this attempt: the kind and the line of each.
 
-    def stray(self, what: str) -> None:
+    def stray(self, what: str, is_open: Callable[[], bool] | None = None) -> None:
         """Call before something unrecorded is sent, with words such as "a socket" or "a request of pycurl"."""
         steps = self._steps
         scope = steps.scope.get()
@@ -32,7 +34,7 @@ class Strays:
             note_poll(self._waits, body)
         with steps.quiet:
             if body:
-                body.stray(what)
+                body.stray(what, is_open)
             elif (place := (what.rpartition(" ")[2], origin.line())) in self._seen:
                 steps.journal.flush()  # Replay parks at the first, so the others need no step.
             else:

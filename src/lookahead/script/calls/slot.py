@@ -10,7 +10,7 @@ from time import monotonic
 from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import Call, Leave, Need, Part, Put
 from lookahead.process import origin
-from lookahead.process.threads import allocate_lock, are_green, pause
+from lookahead.process.threads import allocate_lock, are_green, get_ident, pause
 from lookahead.record import values
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
@@ -22,10 +22,12 @@ if TYPE_CHECKING:
     from lookahead.script.boundary.slot_waits import Times
     from lookahead.script.calls.tools import Habits
     from lookahead.script.liaison import Liaison
+    from lookahead.script.threads.strands import Strand
 
 # Seconds for which a generator may be left alone: in all while a call waits, and otherwise at a stretch.
 _PATIENCE, _LONGEST_REST = 2.0, 10.0
 _LOOK = 0.05
+_BLOCKING = {"Condition.wait", "Lock.acquire", "RLock.acquire", "Body._await_grant", "Slot.wait", "Response._ask"}
 
 
 class Slot:
@@ -34,8 +36,11 @@ class Slot:
         self.key: str | None = None  # Under which it is held or asked for.
         self.request = ""  # The key of the tool's latest HTTP request, which has a slot of its own.
         self.has_sent = False  # The tool has reached a server in another way.
-        self.is_at_work = False  # It is in a crossing, or has used a socket.
+        self.is_at_work = False  # It is in a crossing, or has sent in a way whose end nobody sees.
+        self.thread = 0  # That on which it last did so.
+        self.helpers: list[Strand] = []  # The tool's threads and jobs.
         self.processes: list[Callable[[], bool]] = []  # Whether each that it has started is still running.
+        self.sockets: list[Callable[[], bool]] = []  # Whether each that it has used is still open.
         self.rank = 0.0  # See `slot_line`.
         self.was_taken = False  # A call of higher rank has taken its slot away.
         self.asks = 0
@@ -82,9 +87,22 @@ class Slot:
         """From here on, no other thread takes its slot away."""
         with lines[self._call.quota].lock if self._name else nullcontext():
             self.has_sent = self.is_at_work = True
+            self.thread = get_ident()
 
     def is_idle(self) -> bool:
-        return not (self.is_at_work or any(is_running() for is_running in self.processes))
+        return not (self.is_at_work or any(is_live() for is_live in (*self.processes, *self.sockets)))
+
+    def is_blocked(self) -> bool:
+        """Tell whether the tool waits for a lock or a slot, and has no thread or process that could use its own."""
+        if any(is_running() for is_running in (*self.processes, *(helper.is_running for helper in self.helpers))):
+            return False
+        with origin.all_frames() as frames:
+            frame = frames.get(self.thread)
+            while frame and not origin.is_users(frame.f_code.co_filename):
+                if frame.f_code.co_qualname in _BLOCKING:
+                    return True
+                frame = frame.f_back
+        return False
 
     def give_way(self) -> None:
         self.was_taken = True

@@ -5,8 +5,8 @@ call waits behind one of lower rank that has sent nothing yet. That one gives it
 request has the highest rank, as has a tool that is about to send. Another's grows with the number of tools it is in.
 
 A task cannot wait for a slot as it writes to a socket. So one that may yet do so gives its slot up only after a while.
-So does a tool whose commands have ended. After a longer while, a task does so for a call of another quota too, which it
-may be waiting for, as the tasks of other runs wait for its own.
+So does a tool whose commands have ended and whose sockets are closed. After a longer while, a task does so for a call
+of another quota too, which it may be waiting for, as the tasks of other runs wait for its own. So does a blocked tool.
 """
 
 from __future__ import annotations
@@ -32,6 +32,7 @@ if TYPE_CHECKING:
         is_async: bool
 
         def is_idle(self) -> bool: ...
+        def is_blocked(self) -> bool: ...
         def gives_way_at_once(self) -> bool: ...
         def start_thread(self, work: Callable[[], None]) -> None: ...
         def send_need(self) -> None: ...
@@ -43,6 +44,7 @@ _MOST_ASKING = 32  # Of the tasks that have yet to begin, since each request sen
 _MOST_STEPS_BACK = 8
 _PATIENCE, _LONGEST_WORK = 2.0, 600.0  # Seconds in a call's way: for an idle tool, and for one that may be at work.
 _OTHERS_PATIENCE = 10.0
+_LONGEST_CALL = 30.0  # What a tool has sent is taken to be over once it has waited so long for something else.
 _LOOK = 0.1
 
 
@@ -108,17 +110,21 @@ class Line:
         return [*staying, *islice(self.holders, 1)]
 
     def _watch(self) -> None:
+        blocked: dict[Slot, float] = {}  # Since when.
         while True:
             pause(_LOOK)
             with self.lock:
                 now, self._behind = monotonic(), [one for one in self._behind if one[2]()]
                 began = {rank: since for since, rank, _ in reversed(self._behind)}  # The oldest of each rank.
+                blocked = {slot: blocked.get(slot, now) for slot in self.holders.copy() if slot.is_blocked()}
                 for slot, since in self.holders.copy().items():
                     above = [began[rank] for rank in began if rank > slot.rank or rank == inf]
                     in_the_way = now - max(since, min(above, default=now))
                     in_others_way = now - max(since, began.get(-inf, now))
                     is_due = in_the_way > _PATIENCE or (slot.is_async and in_others_way > _OTHERS_PATIENCE)
-                    if max(in_the_way, in_others_way) > _LONGEST_WORK or (is_due and slot.is_idle()):
+                    longest = max(in_the_way, in_others_way)
+                    is_stuck = min(longest, now - blocked.get(slot, now)) > _LONGEST_CALL
+                    if longest > _LONGEST_WORK or is_stuck or (is_due and slot.is_idle()):
                         slot.give_way()
                 if not self._behind:
                     return

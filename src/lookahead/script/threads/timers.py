@@ -13,6 +13,7 @@ from time import monotonic
 from lookahead.process.origin import is_users, place
 from lookahead.script.boundary import awaited, stalls
 from lookahead.script.patches import wrap
+from lookahead.script.threads import task_slots
 from lookahead.transport import in_own_transport
 
 TYPE_CHECKING = False
@@ -31,6 +32,9 @@ _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers
 
 def install(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any) -> None:
     _order(steps, gateway, waits, asyncio, asyncio.BaseEventLoop, "call_at")
+    for name in "subprocess_exec", "subprocess_shell", "create_connection":
+        steps.strands.keep_originals(asyncio.BaseEventLoop, name)
+        wrap(asyncio.BaseEventLoop, name)(partial(task_slots.with_slot, steps))
     steps.strands.keep_originals(asyncio.futures, "_chain_future")
 
     @wrap(asyncio.futures, "_chain_future")
