@@ -7,8 +7,9 @@ import random
 
 PRELUDE = '''
 import asyncio, ctypes, glob, io, os, posix, sqlite3, subprocess, sys, tempfile, threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from agent_tools import ask, notify
+from lookahead import tool
 
 def crash(name):
     """The script dies here once, unheard by the runtime, and goes on in a fresh folder."""
@@ -41,6 +42,14 @@ def c_add(path, word):
 def add(path, word):
     with open(path, "a") as file:
         print(word, file=file)
+
+@tool
+def prepare(path, word):
+    """Replay skips this, since it forks."""
+    add(path, word), c_add((folder := tempfile.mkdtemp()) + "/t", word)
+    with ProcessPoolExecutor(1) as pool:
+        pool.submit(add, folder + "/t", "worker").result()
+    return folder
 
 def sql(statement):
     code = f'import sqlite3; db = sqlite3.connect("rows.db"); db.execute("{statement}"); db.commit()'
@@ -89,9 +98,19 @@ _BLOCKS = [
     "print(asyncio.run(both()))",
     'notify("log", follower.read())',
 ]
+_LAST_BLOCKS = [  # Each script has one of these.
+    'made = prepare("{f}", {n})\nprint(c_read(made + "/t")), add(made + "/t", {n}), sh(f"mv {{made}} made")',
+    'other = sqlite3.connect("other.db")\nother.execute("create table t (n)"), other.close()\n'
+    'sh(sql("insert into t values (1)").replace("rows", "other") + "; md5sum other.db > sums")',
+    'def mine(i):\n    own = sqlite3.connect(f"own{{i}}.db")\n'
+    '    own.execute("create table t (n)"), sh(sql("insert into t values (7)").replace("rows", f"own{{i}}"))\n'
+    '    return own.execute("select * from t").fetchall(), own.close(), c_add(f"own{{i}}", i)\n'
+    "with ThreadPoolExecutor(2) as pool:\n    print(list(pool.map(mine, range(2))))",
+]
 _END = """
 notify("log", str(rows())), db.close(), held.close(), temporary.cleanup(), sys.stdout.flush()
-sh(r"find . -type f ! -name '*.py*' ! -name rows.db -printf '%p %n\\\\n' -exec grep -Hn '' {} ';' | sort")
+sh("test ! -e sums || md5sum -c sums")
+sh(r"find . -type f ! -name '*.py*' ! -name '*.db' -printf '%p %n\\\\n' -exec grep -Hn '' {} ';' | sort")
 """
 
 
@@ -100,6 +119,6 @@ def generate(seed, blocks):
     draw = random.Random(seed)
     lines = [PRELUDE, _START.format(mode=draw.choice(["wal", "delete"]))]
     lines += ["threading.Thread(target=threading.Event().wait, daemon=True).start()"] * (seed % 2)
-    for number, block in enumerate(draw.sample(_BLOCKS, blocks), 1):
+    for number, block in enumerate([*draw.sample(_BLOCKS, blocks - 1), _LAST_BLOCKS[seed % len(_LAST_BLOCKS)]], 1):
         lines += [block.format(n=number, f=draw.choice("abc")), f"step({number})"]
     return "\n".join([*lines, _END.replace("\\\\", "\\")])

@@ -8,15 +8,15 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 from programs.moved_programs import PRELUDE, generate
 
-BLOCKS = 8
+BLOCKS = 9
 SEEDS = range(int(os.environ.get("MOVED_PROGRAMS", 6)))
 
 
-def assert_same_when_moved(scripts, cluster, marks, source, moves):
+def assert_same_when_moved(scripts, cluster, marks, source, moves, *options):
     marks.mkdir()
     script, env = scripts.write(source), {"PY": sys.executable}
     plain = scripts.plain(script, env=env)
-    moved = scripts.submit(cluster, script, env=env | {"MARKS": str(marks)})
+    moved = scripts.submit(cluster, script, env=env | {"MARKS": str(marks)}, options=options)
     assert plain.code == 0, plain.stderr
     assert (moved.code, moved.stdout) == (0, plain.stdout), moved.stderr
     assert scripts.effects(moved) == scripts.effects(plain)
@@ -153,26 +153,47 @@ class Sandbox(BaseHTTPRequestHandler):
         self.send_response(204), self.end_headers()
 
 
-def test_what_a_server_did_to_the_folder_on_request_is_kept(scripts, cluster, tmp_path):
-    with HTTPServer(("127.0.0.1", 0), Sandbox) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        source = f"""
-import urllib.request
-add("a", 1), urllib.request.urlopen("http://127.0.0.1:{server.server_port}", os.getcwdb() + b"/a").read()
-step(1), sh("cat a")
-"""
-        try:
-            assert_same_when_moved(scripts, cluster, tmp_path / "marks", PRELUDE + source, 1)
-        finally:
-            server.shutdown()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wait for output saves nothing once looks are costly")
-def test_c_code_reads_what_a_running_command_has_announced_after_many_costly_looks(scripts, cluster, tmp_path):
-    spent = """
+NO_TIME_LEFT = """
 if os.environ.get("MARKS"):
     from lookahead.core import marks
     marks.runtime.files.operations.checkpoints._cheap_from = float("inf")
 """
-    source = PRELUDE + spent + "\nstep(1)\n".join(CASES["C code reads what a running command has announced"])
-    assert_same_when_moved(scripts, cluster, tmp_path / "marks", source, 1)
+
+
+POLLS = 'notify("job", "start"), lookahead.tool(prefetch=True)(send)()'  # An early copy would edit the file too.
+
+
+@pytest.mark.parametrize(("request_", "options"), [("send()", []), (POLLS, ["--sequential"])], ids=["effect", "poll"])
+def test_what_a_server_did_to_the_folder_by_its_answer_is_kept(scripts, cluster, tmp_path, request_, options):
+    with HTTPServer(("127.0.0.1", 0), Sandbox) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        source = f"""
+import lookahead, urllib.request{NO_TIME_LEFT}
+def send():
+    urllib.request.urlopen("http://127.0.0.1:{server.server_port}", os.getcwdb() + b"/a").read()
+add("a", 1), {request_}
+step(1), sh("cat a")
+"""
+        try:
+            assert_same_when_moved(scripts, cluster, tmp_path / "marks", PRELUDE + source, 1, *options)
+        finally:
+            server.shutdown()
+
+
+def test_c_code_does_not_miss_what_a_running_command_has_announced_after_many_costly_looks(scripts, cluster, tmp_path):
+    source = PRELUDE + NO_TIME_LEFT + "\nstep(1)\n".join(CASES["C code reads what a running command has announced"])
+    outcome = scripts.submit(cluster, scripts.write(source.replace("print(c_", "(c_")), env={"MARKS": str(tmp_path)})
+    assert outcome.code == 75 and "what C code has read of a," in outcome.stderr
+
+
+def test_a_path_in_another_attempts_folder_parks_the_run(scripts, cluster):
+    source = 'import os\nos.makedirs(os.getcwd().replace("/script", "-2-0a1b2c3d/script"))'
+    outcome = scripts.submit(cluster, scripts.write(source))
+    assert outcome.code == 75 and "has had to move" in outcome.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the edit is only on the disk that was lost")
+def test_what_a_server_did_after_the_last_checkpoint_is_kept(scripts, cluster, tmp_path):
+    server = 'posix.access(os.environ["MARKS"] + "/1", 0) or ctypes.CDLL(None).system(b"echo server > a")'
+    source = PRELUDE + f'notify("job", "start"), {server}, crash(1), print(os.path.exists("a"))'
+    assert scripts.submit(cluster, scripts.write(source), env={"MARKS": str(tmp_path)}).stdout != "False\n"

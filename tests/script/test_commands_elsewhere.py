@@ -92,6 +92,29 @@ def test_the_same_goes_for_a_process_that_the_script_went_on_beside_and_a_settle
     assert (settled.code, settled.stdout) == (0, "finished\n")
 
 
+SKIPPED_TOOL = """
+import multiprocessing
+def save():
+    open(os.environ["AWAY"] + "/new", "w").close()
+def fork(job):
+    (worker := multiprocessing.get_context("fork").Process(target=job)).start(), worker.join()
+tool(lambda: {})()
+"""
+OTHER_WAYS = {
+    "the script had removed the path": f'{IN_PROGRAM}, os.remove(os.environ["AWAY"] + "/new"), {IN_PROGRAM}',
+    "the script has renamed it": f'{IN_PROGRAM}, os.rename(*(os.environ["AWAY"] + one for one in ("/new", "/newer")))',
+    "a skipped tool has made it": SKIPPED_TOOL.format("(save(), fork(int))"),
+    "that tool's fork has": SKIPPED_TOOL.format("fork(save)"),
+}
+
+
+@needs_watching
+@pytest.mark.parametrize("name", OTHER_WAYS)
+def test_it_parks_too_if(resume, name):
+    outcome = resume("echo text > $AWAY/new", OTHER_WAYS[name])
+    assert outcome.code == 75 and "away/new" in outcome.stderr, outcome.stderr
+
+
 def test_a_resume_on_the_same_machine_needs_no_help(resume):
     assert resume("echo text > $AWAY/new", moves=False)[:2] == (0, "finished\n")
 
@@ -123,3 +146,9 @@ def test_a_disk_that_cannot_be_watched_counts_as_changed():
     source = "import os; from lookahead.runner.changes import Changes; print(Changes(os.getpid(), '/nowhere').report())"
     as_a_user = ["unshare", "--map-user=1234", "--map-group=1234"] if is_watching_allowed() else []
     assert str(("/", UNWATCHED)) in subprocess.check_output([*as_a_user, sys.executable, "-c", source], text=True)
+
+
+@needs_watching
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a write or a new program shows whose a process is")
+def test_a_forks_removal_parks_a_resume_on_another_machine(resume):
+    assert resume("", SKIPPED_TOOL.format('fork(lambda: os.remove(os.environ["AWAY"] + "/old"))')).code == 75

@@ -1,8 +1,12 @@
 """Replay parks before C code finds a file otherwise than the run did, or does again what the run had done."""
 
 import os
+from types import SimpleNamespace
 
 import pytest
+
+from lookahead.script.files.foreign import Foreign
+from lookahead.script.files.progress import Progress
 
 HEAD = """
 import asyncio, ctypes, io, mmap, posix, subprocess, threading
@@ -143,3 +147,13 @@ def test_a_thread_that_is_still_behind_when_replay_catches_up_stays_watched(atte
 def test_it_is_let_go_at_its_own_first_new_call(attempts):
     crashed(attempts, "call(-1)" + STRAGGLER.format("crash(), call(9), "))
     assert attempts.finish() == "True\n" and (attempts.cwd / "ledger").read_text() == "paid\n"
+
+
+@pytest.mark.parametrize("is_tryout", [False, True])
+def test_only_a_tryout_is_kept_from_the_top_of_the_temporary_folder(tmp_path, is_tryout):
+    ahead = SimpleNamespace(made_folders=(), is_missing=lambda _: False)
+    foreign = Foreign(Progress(0, 0), f"{tmp_path}/", lambda _: False, ahead, None, (), False)
+    foreign._shared[0] = 1
+    if is_tryout:
+        foreign.spare_live_script()
+    assert bool(foreign.objection(f"/tmp/{tmp_path.name}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 1)) == is_tryout

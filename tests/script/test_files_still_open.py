@@ -22,3 +22,68 @@ print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"),
 """
     crashed(attempts, source)
     assert attempts.run().code == 75
+
+
+UNNOTICED = {  # What differs on replay, and so should park it.
+    "what C code prints": 'libc.puts(b"a" if IS_FIRST else b"b"), libc.fflush(None)',
+    "what C code appends through an open file": 'libc.write((file := open("out", "a")).fileno(), b"%d" % IS_FIRST, 1)',
+    "bytes of a memory map that are overwritten later": """
+import mmap
+(file := open("slot", "w+b")).truncate(1)
+(slot := mmap.mmap(file.fileno(), 1))[0] = IS_FIRST
+os.system("true"), slot.write_byte(9)
+""",
+    "the status of a file, to C code": 'found = libc.access(b"late", 0)\nos.system("touch late")',
+}
+
+
+@known("nothing compares that")
+@pytest.mark.parametrize("what", UNNOTICED)
+def test_a_resume_parks_at_a_difference_in(attempts, what):
+    crashed(attempts, UNNOTICED[what] + '\nos.system("true"), crash(), os.system("true")')
+    assert attempts.run().code == 75
+
+
+@known("replay lets C code write such a file again")
+@pytest.mark.parametrize("folder", ["'.'", "tempfile.gettempdir()"])
+def test_c_code_does_not_write_a_whole_file_twice(attempts, folder):
+    source = f"""
+path = {folder} + "/order-{attempts.name}"
+libc.close(libc.creat(path.encode(), 0o600)), os.system("true"), crash(), os.remove(path)
+"""
+    crashed(attempts, source)
+    assert attempts.run().code == 75
+
+
+@known("a task cannot wait for the others")
+def test_a_task_changes_no_file_before_another_tasks_difference_parks_the_run(attempts):
+    source = """
+import asyncio, posix
+async def differ():
+    IS_FIRST or await asyncio.sleep(0)
+    print(IS_FIRST, file=out, flush=True), IS_FIRST and posix.kill(posix.getpid(), 9)
+async def save():
+    open("new", "w").close()
+async def both():
+    await asyncio.gather(differ(), save())
+out = open("out", "a")
+os.system("true"), asyncio.run(both())
+"""
+    crashed(attempts, source)
+    if attempts.run().code != 75:
+        pytest.fail("the run was not parked")
+    assert not (attempts.cwd / "new").exists()
+
+
+@known("only select.select and the default selector are recorded")
+def test_a_pipe_is_as_ready_to_poll_as_it_was(attempts):
+    source = """
+import select
+reader, writer = os.pipe()
+IS_FIRST or os.write(writer, b"early")
+(poll := select.poll()).register(reader)
+was_ready = bool(poll.poll(0))
+os.system("true"), crash(), print(was_ready)
+"""
+    crashed(attempts, source)
+    assert attempts.run().stdout != "True\n"

@@ -48,5 +48,5 @@ def test_a_run_with_threads_goes_on_only_with_proof(tmp_path, saved, start, park
         return [Change(how, recorder.full(name)) for how, name in note.changes]
 
     folder = Snapshots(recorder, restorer, changes_of, bool, (), past)
-    folder.apply(len(snapshots), is_awaited=True), folder.conclude()
+    folder.apply(len(snapshots), is_awaited=True), folder.conclude(False)
     assert [reason.endswith("log from those of commands") for reason in reasons] == [True] * parks

@@ -127,7 +127,6 @@ def test_one_that_it_does_make_again_does_not(attempts):
     assert (attempts.cwd / "built").read_text() == "old\nline\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells who has written a file")
 def test_a_rollback_leaves_the_file_of_a_program_that_works_elsewhere(attempts, tmp_path):
     attempts.write(BUILD)
     theirs = f"until test -e begun; do sleep 0.01; done; echo result > {attempts.cwd}/theirs; touch ended"

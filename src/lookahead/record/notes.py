@@ -84,6 +84,7 @@ PROCESS = _kind(21, "number *event")  # See `events`. Number 0 has an environmen
 # What has changed in a cluster run's private places by this point, or else the keys of the packs that list that. The
 # commands were `running` since the last one, and the changes lie in these `temporary` paths: see `script.files.folder`.
 CHECKPOINT = _kind(90, "key is_alone running has_saved temporary ties changes *manifest")
+BLIND = _kind(92, "checkpoint")  # Beside a command, points with no look came before the checkpoint that has this index.
 SNAPSHOT = _kind(11, "running changes *manifest")  # In place of those, before format 5.
 BACKUP = _kind(19, "command is_whole changes")  # Of a local run's folder. With None for changes, it is too large.
 BACKED_UP = _kind(38, "command")  # It is about to start, and the last backup is for it.

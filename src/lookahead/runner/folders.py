@@ -26,6 +26,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lookahead.core.nodes import TRYOUT
+from lookahead.core.settings import RUN_FOLDER_PREFIX as _PREFIX
 from lookahead.process import proc
 from lookahead.runner import family
 
@@ -33,7 +34,6 @@ log = logging.getLogger(__name__)
 
 CHOICE = "LOOKAHEAD_RUN_FOLDERS"
 _PLACES = ("/var/tmp", "/tmp", "/dev/shm")  # The first is on a disk, where the others may be in memory.
-_PREFIX = "lookahead-run-"
 _PAUSES = 0.05, 0.1, 0.2, 0.4, 0.5, 0.0  # Seconds for an attempt that has just been cut off to let go.
 _LABEL = "user.lookahead"  # A folder's attribute: its attempt's epoch, and its keeper's id, birth and host.
 _DYING_SECONDS = 10.0

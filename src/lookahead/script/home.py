@@ -11,7 +11,7 @@ import os
 from time import monotonic
 
 from lookahead.core.messages import MAX_RESULT
-from lookahead.core.settings import run_folder
+from lookahead.core.settings import RUN_FOLDER_PREFIX, run_folder
 from lookahead.core.tuples import NamedTuple
 from lookahead.process import mounts
 
@@ -51,6 +51,10 @@ class Home:
         """Tell whether this path lies in a folder of which each attempt gets a fresh copy."""
         return False
 
+    def is_in_other_copy(self, path: str) -> bool:
+        """Tell whether this path lies in the folder of another attempt, which had another name than this one's."""
+        return False
+
     def has_lease(self) -> bool:
         """Tell whether no other attempt can have taken the run over."""
         return True
@@ -85,11 +89,16 @@ class ClusterHome(Home):
         self._new, self._mounted = (tuple(path + "/" for path in paths) for paths in (self.new_folders, self.mounts))
         if self.root.endswith("/script/") and not is_trial:  # A runner makes the folder above it too.
             self.top = self.root.removesuffix("script/")
+        above, prefix, name = self.top.rpartition(f"/{RUN_FOLDER_PREFIX}")  # A spare name adds to the usual one.
+        self._usual_top = (above + prefix + name.rstrip("/").partition("-")[0],) if prefix and not is_trial else ()
         self._leased_until = 0.0
 
     def is_made_anew(self, path: str) -> bool:
         path += "/"
         return path.startswith(self.top) or (path.startswith(self._new) and not path.startswith(self._mounted))
+
+    def is_in_other_copy(self, path: str) -> bool:
+        return path.startswith(self._usual_top) and not (path + "/").startswith(self.top)
 
     def has_lease(self) -> bool:
         return monotonic() < self._leased_until

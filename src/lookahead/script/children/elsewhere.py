@@ -19,12 +19,13 @@ if TYPE_CHECKING:
 class Elsewhere:
     def __init__(self, files: Files) -> None:
         self._recorder, self._zones = files.recorder, files.operations.zones
+        self._touched = files.operations.touched
         self._running: set[int] = set()
         self._changed: set[str] = set()  # These count only for as long as they exist.
         self._lasting: set[str] = set()
 
     def watch(self, command: int, relays: tuple[tuple[int, int], ...] = ()) -> None:
-        """Call before a command starts. A process that one has left running counts as a command too."""
+        """Call before a command starts. A process that one has left running counts as one, and so do a tool's forks."""
         if self._recorder.home.is_fresh:
             with self._recorder.lock:
                 self._running.add(command)
@@ -32,7 +33,7 @@ class Elsewhere:
 
     def note(self, command: int) -> None:
         """Call once a command has ended, before its end is noted."""
-        if not self._recorder.home.is_fresh:
+        if command not in self._running:
             return
         with self._recorder.lock, self._recorder.quiet:
             self._running.discard(command)
@@ -45,9 +46,9 @@ class Elsewhere:
     def _add(self, path: str, how: int) -> None:
         if self._zones.is_own(path):
             return
-        if path not in self._changed:
+        if path not in self._changed or path in self._touched:  # The script may have removed it meanwhile.
             if how != keeper_link.CHANGED:
                 self._lasting.add(path)
             self._changed.add(path)
-            self._zones.note_disk(path)
+            self._zones.note_disk(path, is_scripts=False)
             self._recorder.add(notes.OUTSIDE, path, True)

@@ -15,6 +15,8 @@ and is put in place only when replay has made just those. If it never has, the r
     authorship   which changes are proved to be the script's, and the tallies
     saving       a checkpoint's changes, and their content
     restoring    puts those in place
+    native_reads what C code has read, in case no checkpoint was taken just before
+    crossing     renames between a sandbox's mounts
     snapshots    what earlier releases saved
     indexes      git's record of inodes, which a rebuilt folder does not have
 """

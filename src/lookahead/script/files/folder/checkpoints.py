@@ -25,6 +25,7 @@ from lookahead.script.files.earlier import is_within
 from lookahead.script.files.folder import indexes, ties
 from lookahead.script.files.folder.authorship import Authorship
 from lookahead.script.files.folder.changes import DATABASE, LEFT, LOST, Change
+from lookahead.script.files.folder.native_reads import NativeReads
 from lookahead.script.files.folder.restoring import Restorer
 from lookahead.script.files.folder.saving import Saver
 from lookahead.script.files.folder.snapshots import Snapshots
@@ -71,14 +72,17 @@ class Checkpoints:
         self._saver = Saver(recorder, authorship, handles, self._chunks)
         self.databases = self._saver.databases
         self._restorer = Restorer(recorder, authorship, handles, self._chunks, self.databases)
-        self.snapshots = Snapshots(recorder, self._restorer, self.changes_of, zones.is_own, self.databases, past)
+        self.native_reads = NativeReads()
+        self._snapshots = Snapshots(recorder, self._restorer, self.changes_of, zones.is_own, self.databases, past)
         self._notes = recorder.earlier.of(notes.CHECKPOINT)
         self._places = {note.key: at for at, note in enumerate(self._notes) if note.key}
         self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
         for key in [key for key in self._places if key[2:3] == (OUTPUT,)]:
             self.output_stops.setdefault(key[:3], []).append(key[3])
         self._temporary = {top for note in self._notes for top in note.temporary}
-        self._applied = 0
+        self._blind = {note.checkpoint for note in recorder.earlier.of(notes.BLIND)}
+        self._applied, self._count = 0, len(self._notes)
+        self._is_blind = self._has_acted = False
         self._is_concluded = not recorder.earlier.attempts
         self._has_old_indexes = not self._is_concluded
         self._epoch = 0  # How many checkpoints have saved anything.
@@ -101,13 +105,15 @@ class Checkpoints:
     def pass_step(self, begins: bool, leaves: bool, acts: bool) -> None:
         """A step `begins` or ends. Only one that `leaves` the process is a point."""
         strand = self._recorder.key()[notes.STRAND]
+        self._has_acted |= acts
         look = (ALWAYS if acts else IF_CHEAP) * leaves if begins else self._in_step.pop(strand, NEVER)
         if not look:
             if self._commands:  # A resume has to know whether they had changed anything by this step.
                 self.take((), ALWAYS)
             return
         if begins:
-            self._in_step[strand] = look
+            # A server that a side effect has set to work in the folder may report on that in any answer.
+            self._in_step[strand] = ALWAYS if self._has_acted else look
         look = ALWAYS if self._commands else look
         if begins or not errands.current.get():
             self.pass_point(look, "step")
@@ -141,6 +147,7 @@ class Checkpoints:
             with recorder.lock, recorder.quiet:
                 if not self.take(key, look) and self._met.get(series, 0) < self._epoch:
                     recorder.add(notes.CHECKPOINT, key, False, (), False, (), (), ())
+                    self._count += 1
                 self._met[series] = self._epoch
                 recorder.hand_over()
 
@@ -153,7 +160,7 @@ class Checkpoints:
         self._restorer.before_use(paths)
         look = NEVER
         if self._is_concluded and any(map(self._authorship.has_changed, paths)):
-            look = ALWAYS if changes or self._commands else IF_CHEAP
+            look = ALWAYS if changes or self._commands or self._has_acted else IF_CHEAP
         self.pass_point(look, "use", self._recorder.short(paths[0]))
 
     @contextmanager
@@ -230,7 +237,7 @@ class Checkpoints:
 
     def saved_during(self, command: int) -> Iterator[Change]:
         """Yield the changes that earlier attempts saved while this command was running."""
-        for note in *self.snapshots.notes, *self._notes:
+        for note in *self._snapshots.notes, *self._notes:
             yield from (one for one in (self.changes_of(note) if command in note.running else ()) if one.how != LEFT)
 
     # The live run.
@@ -239,6 +246,7 @@ class Checkpoints:
         """Save what has changed, and return whether that took a note."""
         recorder, began = self._recorder, monotonic()
         if recorder.is_trial or not self._is_concluded or look < (IF_CHEAP if began > self._cheap_from else ALWAYS):
+            self._is_blind |= bool(look and self._commands)
             return False
         with self._at_work() as is_free:
             if not is_free:
@@ -256,7 +264,10 @@ class Checkpoints:
                 raise
             saved = {recorder.full(change.path) for change in changes if change.how != LEFT}
             if is_noted := bool(changes) or (is_alone and self._was_mixed):
+                if self._is_blind:
+                    recorder.add(notes.BLIND, self._count)
                 self._note(key, is_alone, running, saved, () if manifest else stored, manifest)
+            self._is_blind = False
             if look == ALWAYS:
                 self._authorship.await_tick()
             else:
@@ -270,6 +281,7 @@ class Checkpoints:
         tops = sorted({_top(path, temporary) for path in saved if is_within(path, temporary)})
         tied = ties.note(recorder, self._handles, self._zones, saved) if saved else ()
         recorder.add(notes.CHECKPOINT, key, is_alone, running, bool(saved), tops, tied, changes, *manifest)
+        self._count += 1
         self._was_mixed = not is_alone and (self._was_mixed or bool(saved or running))
         self._authorship.unsettled.clear() if is_alone else self._authorship.unsettled.update(saved)
         if saved:
@@ -285,12 +297,12 @@ class Checkpoints:
     def pass_snapshots(self, count: int) -> None:
         """An earlier release had taken so many snapshots by this command's end."""
         with self._at_work():
-            self.snapshots.apply(count, is_awaited=True)
+            self._snapshots.apply(count, is_awaited=True)
 
     def apply_all(self) -> None:
-        if self.snapshots.notes:
+        if self._snapshots.notes:
             with self._at_work():
-                self.snapshots.apply(len(self.snapshots.notes), is_awaited=False)
+                self._snapshots.apply(len(self._snapshots.notes), is_awaited=False)
         self._apply(len(self._notes), is_there=False)
 
     def catch_up(self) -> None:
@@ -302,7 +314,7 @@ class Checkpoints:
             self._await_threads(_LAST_GLANCES, self._is_settled)
         with self._at_work():
             if not self._is_concluded:
-                self.snapshots.conclude()
+                self._snapshots.conclude(self.native_reads.has_had_any)
                 self._restorer.conclude()
                 self._is_concluded = True
 
@@ -317,7 +329,7 @@ class Checkpoints:
     @cached_property
     def _manifests(self) -> dict[tuple[str, ...], Any]:
         """Reading them also tells where each chunk is."""
-        keys = [note.manifest for note in (*self.snapshots.notes, *self._notes) if note.manifest]
+        keys = [note.manifest for note in (*self._snapshots.notes, *self._notes) if note.manifest]
         try:
             with self._at_work():
                 return {manifest: self._chunks.read_manifest(manifest) for manifest in keys}
@@ -335,12 +347,14 @@ class Checkpoints:
         with self._at_work() as is_free:
             if not is_free or count <= self._applied:
                 return
-            due, self._applied = self._notes[self._applied : count], count
+            first, due, self._applied = self._applied, self._notes[self._applied : count], count
             is_exact = is_there and due[-1].is_alone and recorder.is_alone()
             had_commands, restorer = any(note.running for note in due), self._restorer
             changes = list(map(self.changes_of, due))
             restorer.look(chain.from_iterable(changes), had_commands or any(note.has_saved for note in due))
-            for note, its_changes in zip(due, changes, strict=True):
+            for at, (note, its_changes) in enumerate(zip(due, changes, strict=True), first):
+                if at in self._blind:
+                    restorer.check_reads(its_changes, self.native_reads)
                 self._epoch += note.has_saved
                 for top in note.temporary:
                     self._zones.adopt(top)
@@ -350,6 +364,7 @@ class Checkpoints:
                     ties.follow(recorder, self._handles, note.ties, is_exact, restorer.waiting)
             if had_commands:
                 restorer.drop_extra(is_exact)
+                self.native_reads.forget()
 
     def _is_settled(self) -> bool:
         with self._at_work():

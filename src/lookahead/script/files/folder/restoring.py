@@ -31,6 +31,7 @@ _NOT_SAVED = (
     f"{MAX_RUN_BYTES >> 30} GiB of new content in its folder, and that has to be readable"
 )
 _SHARED = "go on without what a command did to {} while the script was writing it too"
+_READ_TOO_SOON = "rely on what C code has read of {}, which a running command may have changed before that"
 _RENAMED = "go on without {}, which C code has now made under another name"
 _EXTRA = "go on though C code has made {}, which the run did not have at this point"
 
@@ -74,6 +75,12 @@ class Restorer:
             self._extra.discard(change.path)
             self._recorded.discard(change.path) if change.how == GONE else self._recorded.add(change.path)
             self._times[change.path] = change
+
+    def check_reads(self, changes: Iterable[Change], read: Container[str]) -> None:
+        """Park if C code has `read` a path which the run may have had with one of these changes by then."""
+        for path in [change.path for change in changes if change.how != LEFT and change.path not in self._made]:
+            if path in read or os.path.dirname(path) in read:
+                self._recorder.refuse(_READ_TOO_SOON.format(self._recorder.short(path)))
 
     def hold_to(self, changes: Sequence[Change], had_commands: bool, is_exact: bool) -> None:
         """Make these paths as a checkpoint has them. It `is_exact` if all of the script is just where it was then."""

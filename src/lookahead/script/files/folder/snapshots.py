@@ -48,7 +48,6 @@ class Snapshots:
         self._is_own, self._databases, self._starts = is_own, databases, past.notes_before
         self._saved: Sequence[Note] = past.notes if past.lacks.checkpoints else ()
         self.notes = recorder.earlier.of(notes.SNAPSHOT)
-        self.has_c_code_read: Callable[[], bool] = bool
         self._applied = 0
         self._was_mixed = False
         self._doubt = ""
@@ -64,21 +63,21 @@ class Snapshots:
                 self._doubt = f"C code's changes to {self._recorder.short(max(made))}"
             self._restorer.put(self._changes_of(note))
 
-    def conclude(self) -> None:
+    def conclude(self, has_c_code_read: bool) -> None:
         """Replay is about to do something new."""
         self.apply(len(self.notes), is_awaited=False)
         if self._was_mixed and not self._doubt:
-            self._doubt = self._unchecked_read() or self._unproved_change()
+            self._doubt = self._unchecked_read(has_c_code_read) or self._unproved_change()
         if self._doubt:
             self._recorder.refuse(_UNPROVED.format(self._doubt))
         self._doubt, self._was_mixed, self._saved = "", False, ()
 
-    def _unchecked_read(self) -> str:
+    def _unchecked_read(self, has_c_code_read: bool) -> str:
         changed = {change.path for note in self.notes for change in self._changes_of(note)}
         modules = {str(getattr(one, "__dict__", {}).get("__file__")) for one in sys.modules.copy().values()}
         for path in sorted({*self._databases, *changed & modules}):
             return f"the script's uses of {self._recorder.short(path)}"
-        return "C code's uses of files" if changed and self.has_c_code_read() else ""
+        return "C code's uses of files" if changed and has_c_code_read else ""
 
     def _unproved_change(self) -> str:
         wrong = (path for path, end in sorted(self._ends().items()) if self._is_own(path) and not self._has(path, end))
