@@ -11,9 +11,7 @@ from pathlib import Path
 
 import pytest
 
-BY_CHANCE = {
-    "stall_locks_shared_sqlite_database",
-}
+BY_CHANCE = set()
 FIXED = {
     "handled_signal_voids_finished_commands",
     "upgrade_loses_lines_of_pools_commands",
@@ -35,6 +33,10 @@ FIXED = {
     "grpc_metadata_is_not_compared",
     "mysql_init_command_is_not_judged",
     "mysql_procedure_gets_last_insert_id_0",
+    "log_handler_of_a_package_sends_again",
+    "redis_async_watch_of_skipped_tool",
+    "redis_subscription_of_skipped_tool_is_lost",
+    "stall_locks_shared_sqlite_database",
     "redone_transaction_copies_later_rows",
     "smtp_session_rebuilt_without_greeting",
     "smtp_subclass_loses_state",

@@ -141,3 +141,56 @@ def test_a_command_at_a_login_is_judged_like_any_statement(trial, command, parks
 def test_which_tables_a_statement_reads_and_overwrites(text, dialect, sources, overwrites):
     use = use_of(text, dialect)
     assert (use.sources & {"a", "b"}, use.overwrites & {"a", "b"}) == (set(sources), set(overwrites))
+
+
+PIPELINES = """
+(db := connect()).autocommit = {autocommit}
+for n in range(3):
+    with db.pipeline() as pipeline:
+        stop(f"entered {{n}}")
+        (many := db.cursor()).executemany("insert into t values (%s) returning n", [[n], [n + 10]], returning=True)
+        count, late = db.execute("select count(*) from t"), db.cursor(row_factory=driver.rows.dict_row)
+        print(count.fetchall(), many.fetchall(), many.nextset(), many.fetchall())
+        with db.transaction():
+            db.cursor().executemany("insert into t values (%s)", iter([[n + 20]]))
+        db.commit(), pipeline.sync(), stop(f"synced {{n}}")
+        late.execute("select max(n) from t")
+    db.commit(), stop(f"left {{n}}"), print(late.rowcount, late.fetchall())
+    try:
+        with db.pipeline():
+            db.execute("insert into t values (-1, 1)"), db.execute("insert into t values (-1, 1)")
+    except driver.IntegrityError as error:
+        print(error.sqlstate), db.rollback()
+"""
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+def test_pipelines_are_replayed_with_their_results_and_errors(trial, autocommit):  # noqa: F811
+    trial("psycopg", PIPELINES.format(autocommit=autocommit)).resumes("left 0", "entered 1", "synced 1", "left 2")
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+@pytest.mark.parametrize(("verdict", "rows"), [("--done", [2]), ("--not-done", [1, 2])])
+def test_a_pipeline_that_was_cut_short_is_settled(trial, autocommit, verdict, rows):  # noqa: F811
+    source = f"""
+    (db := connect()).autocommit = {autocommit}
+    with db.pipeline():
+        db.execute("insert into t values (1) returning n").fetchall(), stop(), db.execute("insert into t values (2)")
+    db.commit()
+    """
+    (run := trial("psycopg", source)).crash()
+    assert "used a pipeline" in run.parks() and not run.rows()
+    outcome = run.attempts.settle(verdict, env=run.env)
+    assert (outcome.code, run.rows()) == (0, rows), outcome.stderr
+
+
+def test_a_pipeline_with_a_commit_of_its_own_is_left_to_the_fence(trial):  # noqa: F811
+    source = """
+    with (db := connect()).pipeline():
+        first = db.execute("insert into t values (1) returning n")
+        db.execute("commit")
+    assert first.fetchall() == db.execute("select n from t").fetchall()
+    stop()
+    """
+    (run := trial("psycopg", source)).crash()
+    assert "a pipeline of psycopg" in run.parks() and run.rows() == [1]

@@ -1749,11 +1749,6 @@ def test_sqlites_logs_in_a_folder_that_was_listed_under_a_lock_park_nothing(tria
     assert run.rows() == [1]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="A pipeline's results come apart from its statements, and are not recorded.",
-)
 def test_a_pipeline_is_replayed(trial):
     source = """
     with (db := connect()).pipeline():
@@ -2012,11 +2007,13 @@ def test_what_psycopg_shows_of_its_objects_is_the_same_on_replay(trial, source):
     trial("psycopg", source).resumes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither is recorded.")
 @pytest.mark.parametrize(
     "source",
     [
-        "with (db := connect()).cursor().copy('copy t from stdin'):\n    print(db.info.transaction_status)\nstop()",
+        pytest.param(
+            "with (db := connect()).cursor().copy('copy t from stdin'):\n    print(db.info.transaction_status)\nstop()",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is not recorded."),
+        ),
         "(db := connect()).execute('select 1'), db.cancel(), stop()",
     ],
     ids=["the status in a COPY", "a cancel"],

@@ -44,11 +44,16 @@ def is_users(filename: str) -> bool:
     return not (filename.startswith(_LIBRARIES) or "/site-packages/" in filename or "/dist-packages/" in filename)
 
 
-def is_chore(frame: FrameType | None) -> bool:
-    """Whether this frame works for an import or a look at the machine, rather than for the script."""
+def is_chore(frame: FrameType | None, sends: bool = False) -> bool:
+    """Whether this frame works for an import, a log or a look at the machine, rather than for the script.
+
+    Replay leaves out what the standard handlers of `logging` send, but not what a package's own handler `sends`.
+    """
+    is_packages = False
     while frame and not is_users(frame.f_code.co_filename):
-        if frame.f_globals.get("__name__") in _CHORES:
-            return True
+        if (name := frame.f_globals.get("__name__")) in _CHORES:
+            return not (sends and is_packages and name == "logging")
+        is_packages = is_packages or (sends and "-packages/" in frame.f_code.co_filename.removeprefix(_LIBRARIES[1]))
         frame = frame.f_back
     return False
 

@@ -53,7 +53,7 @@ class Kept:
             sock.__class__ = self._telling(sock.__class__, on_send)
 
     def _on_send_after_chore(self) -> None:
-        if not is_chore(sys._getframe()):
+        if not is_chore(sys._getframe(), sends=True):
             self._on_send()
 
     def _on_send_in_tool(self) -> None:
