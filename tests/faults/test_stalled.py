@@ -134,6 +134,22 @@ def test_a_script_does_not_end_on_a_deadline_that_only_a_stall_made_it_miss(clus
     assert run.process.returncode == PARKED or run.stdout == "paid\n"
 
 
+READ = """
+@tool(prefetch=True)
+def search():
+    return http.post("/tools/search", json={"query": "pay", "k": 1}).status_code
+"""
+
+
+def test_a_script_does_not_miss_a_deadline_for_a_read_that_a_stall_has_held_up(clustered):
+    """It allows itself a second less than it has taken, and the stall alone took two."""
+    source = "began = time.time(); search(); allowed = time.time() - began - 1\n"
+    source += "print('late' if time.time() - began > allowed else 'in time')"
+    run = stall_each(clustered, {"reads": READ + source})["reads"]
+    assert (run.process.returncode, run.stdout) == (PARKED, "")
+    assert run.cli("settle", "--not-done", "--wait").code == 0
+
+
 def test_a_deadline_that_passes_with_no_stall_parks_nothing(clustered):
     clustered.steps("hold", match="pay")
     clustered.start(WAITING + DEADLINES["other arguments"].replace("pay, try 2", "undo") + "\n")

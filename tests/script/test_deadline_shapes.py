@@ -85,6 +85,8 @@ def test_which_loops_only_retry_their_call(tmp_path, loop):
 
 
 MISSED = [
+    "def limit(): return limits.get('call', 60)\nif it.time() - began > limit(): stop()",
+    "if (taken := it.time() - began) > 10: raise TimeoutError(f'{taken} s')",
     "while it.time() < until: work()",
     "print(it.time() - began > 10)",
     "now = it.time()\nlimit = limits['call']\ntaken = round(now - began)\nif taken >= limit: fall_back()",
@@ -97,6 +99,11 @@ MISSED = [
     "it.get(timeout=max(0, until - it.time()))",
 ]
 UNTOUCHED = [
+    "def limit(): return limits.get('run', 60)\nif it.time() - began > limit(): stop()",
+    "if it.time() - began > 10: log.warning('slow')",
+    "taken = it.time() - began\nprint(f'{taken / 60} min' if taken > 10 else f'{taken} s')",
+    "rate = len(calls) / (it.time() - began)\nleft = 9 / rate if rate > 0 else 0",
+    "at = calls[0]\nif it.time() - at > 10: calls[0] = fetch()",
     "print(it.time() - began)",
     "if it.time() - began > 60: stop()",
     "if it.time() - began > 1: stop()",

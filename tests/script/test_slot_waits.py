@@ -267,6 +267,18 @@ def test_an_alarm_with_no_handler_leaves_it_out_and_still_ends_the_script(script
     assert (outcome.code, outcome.stdout) == (-signal.SIGALRM, "answered\n"), outcome.stderr
 
 
+COUNTED = """
+job = pool.submit(post, "quick/a")
+time.sleep(2), print(job.done()), post("set"), post("release/a")
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a look after a sleep cannot be told from a progress line")
+def test_a_deadline_that_is_kept_by_sleeping_does_not_count_it(scripts):
+    outcome, _ = run(scripts, COUNTED)
+    assert outcome.code == PARKED or outcome.stdout == "True\n"
+
+
 FREED_AT_THE_END = """
 def free():
     multiprocessing.parent_process().join(), post("set"), post("release/a")

@@ -9,9 +9,10 @@ from __future__ import annotations
 
 import ast
 import operator
+import os
 from collections.abc import Callable
 from functools import lru_cache
-from types import MemberDescriptorType
+from types import FunctionType, MemberDescriptorType
 from typing import Any, NamedTuple
 
 from lookahead.process import origin
@@ -25,7 +26,7 @@ _OPERATORS: dict[type, Any] = {
     ast.FloorDiv: operator.floordiv, ast.Pow: operator.pow, ast.USub: operator.neg,
 }  # fmt: skip
 _WAITS = "get", "join", "result", "timeout", "wait", "wait_for"
-_PLAIN = "bool", "date", "datetime", "float", "int", "timedelta"
+_PLAIN = "bool", "date", "datetime", "float", "int", "str", "timedelta"
 _PURE = "abs", "float", "int", "max", "min", "round", "timedelta"
 
 
@@ -72,7 +73,7 @@ class Decisions:
                 outcomes += [_value(test, (*variables, {_NOW.id: now})) for test in uses.tests]
                 if any(later.tests for later in self._levels[level + 1 :]):
                     now = _value(uses.returns[0], (*variables, {_NOW.id: now}))
-        except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
+        except (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError) as error:
             raise Unknown from error
         return outcomes
 
@@ -97,10 +98,23 @@ def _uses_of(place: Place) -> Uses:
     def reads_clock(node: ast.AST) -> bool:
         return isinstance(node, ast.Call) and flow.name_of(node) == flow.name_of(call)
 
-    idle = {node.test for node in later if isinstance(node, ast.If | ast.While) and _only_sleeps(node)}
+    def only_reports(arm: Any) -> bool:
+        """Tell whether it only sleeps, logs, or puts the time itself into words."""
+        value = arm.value if isinstance(arm, ast.Expr | ast.Assign | ast.Return) else arm
+        value = value.value if isinstance(value, ast.Await) else value
+        texts = (
+            [node for node in ast.walk(arm) if isinstance(node, ast.JoinedStr)] if isinstance(value, ast.expr) else []
+        )
+        is_chore = isinstance(value, ast.Call) and flow.name_of(value) in flow.CHORES
+        return isinstance(arm, ast.Pass) or is_chore or bool(from_reading(texts))
+
+    branches = (node for node in later if isinstance(node, ast.If | ast.IfExp | ast.While))
+    idle = {node.test for node in branches if all(map(only_reports, _arms(node)))}
     tests = from_reading([node for node in later if _is_order(node) and node not in idle])
     if isinstance(loop, ast.While) and loop.test not in path:
         tests += from_reading([node for node in ast.walk(loop.test) if _is_order(node)], loop)
+    entries = _cache_entries(_own_nodes(path[-1]), later)
+    tests = [test for test in tests if _is_time(test) and entries.isdisjoint(map(flow.name_of, ast.walk(test)))]
     timeouts = [tree for tree in from_reading([each for node in later for each in _timeouts(node)]) if _falls(tree)]
     tests += [ast.Compare(tree, [ast.Gt()], [ast.Constant(0)]) for tree in timeouts]
     returned = [node.value for node in later if isinstance(node, ast.Return) and node.value]
@@ -202,9 +216,24 @@ def _timeouts(node: ast.AST) -> list[ast.expr]:
     return [each.value for each in node.keywords if each.arg == "timeout"] + node.args * (flow.name_of(node) in _WAITS)
 
 
-def _only_sleeps(branch: ast.If | ast.While) -> bool:
-    values = (getattr(each, "value", each) for each in (*branch.body, *branch.orelse) if type(each) is not ast.Pass)
-    return all(flow.name_of(each.value if isinstance(each, ast.Await) else each) == "sleep" for each in values)
+def _is_time(tree: ast.AST) -> bool:
+    """Tell whether the reading is in it as a moment or a span, and not as a rate or the condition of a choice."""
+    if isinstance(tree, ast.BinOp) and isinstance(tree.op, ast.Div | ast.FloorDiv):
+        return _is_time(tree.left)
+    return tree is _NOW or any(
+        map(_is_time, _arms(tree) if isinstance(tree, ast.IfExp) else ast.iter_child_nodes(tree))
+    )
+
+
+def _arms(branch: ast.If | ast.IfExp | ast.While) -> list[ast.AST]:
+    return [branch.body, branch.orelse] if isinstance(branch, ast.IfExp) else [*branch.body, *branch.orelse]
+
+
+def _cache_entries(nodes: list[ast.AST], later: list[ast.AST]) -> set[str]:
+    """Return the variables that were taken from a table in which the function goes on to store."""
+    tables = {flow.name_of(n.value) for n in later if isinstance(n, ast.Subscript) and type(n.ctx) is not ast.Load}
+    takings = (node for node in nodes if isinstance(node, ast.Assign | ast.NamedExpr) and node not in later)
+    return flow.stored_by(node for node in takings if tables & {*map(flow.name_of, ast.walk(node.value))} - {""})
 
 
 # Working a tree out.
@@ -238,6 +267,8 @@ def _value(node: ast.expr, variables: tuple[dict[str, Any], ...]) -> Any:
             from inspect import getattr_static
 
             found = getattr_static(subject := _value(owner, variables), name)
+            if type(found) is property:
+                return _returned_by(found.fget, subject)
             return found.__get__(subject) if type(found) is MemberDescriptorType else found
         case ast.Subscript(owner, index) if type(items := _value(owner, variables)) in (dict, list, tuple):
             if type(key := _value(index, variables)) in (int, str):
@@ -251,9 +282,32 @@ def _value(node: ast.expr, variables: tuple[dict[str, Any], ...]) -> Any:
             return all(_ORDERS[type(op)](*sides[n : n + 2]) for n, op in enumerate(ops))
         case ast.Call(ast.Attribute(owner, "total_seconds" | "timestamp" | "date" as name), [], []):
             return getattr(plain(owner), name)()
+        case ast.Call(ast.Attribute(owner, "get"), args, []) if _is_table(items := _value(owner, variables)):
+            return items.get(*map(plain, args))
+        case ast.Call(function, args, []) if _value(function, variables) is os.getenv:
+            return os.getenv(*map(plain, args))
+        case ast.Call(function, [], []) if type(own := _value(function, variables)) is FunctionType:
+            return _returned_by(own, isinstance(function, ast.Attribute) and _value(function.value, variables))
+        case ast.IfExp(test, body, orelse):
+            return _value(body if plain(test) else orelse, variables)
         case ast.Call(function, args, keywords) if _is_standard(pure := _value(function, variables), _PURE):
             return pure(*map(plain, args), **{str(each.arg): plain(each.value) for each in keywords})
     raise Unknown
+
+
+def _returned_by(function: Any, subject: object) -> Any:
+    """Work out a function or method that takes nothing, and only returns an expression."""
+    code = function.__code__
+    match flow.body_of(code.co_filename, code.co_firstlineno, code.co_name):
+        case [ast.Return(ast.expr() as value)] | [ast.Expr(ast.Constant()), ast.Return(ast.expr() as value)]:
+            if not code.co_freevars:
+                own = dict.fromkeys(code.co_varnames[:1], subject)
+                return _value(value, (function.__builtins__, function.__globals__, own))
+    raise Unknown
+
+
+def _is_table(thing: object) -> bool:
+    return type(thing) is dict or thing is os.environ
 
 
 def _is_standard(thing: Any, names: tuple[str, ...]) -> bool:

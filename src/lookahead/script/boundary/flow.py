@@ -13,6 +13,7 @@ from lookahead.process.origin import Place
 FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
 LOOPS = ast.While, ast.For, ast.AsyncFor
 NEXT, AGAIN, LEAVES, RAISES = "goes to the next statement", "goes round", "breaks or returns", "raises or exits"
+CHORES = "sleep", "debug", "info", "warn", "warning", "error", "exception"  # Calls that only wait or log.
 _EXITS = "exit", "_exit", "abort"
 
 
@@ -40,6 +41,14 @@ def path_to(place: Place) -> list[ast.AST]:
     while path and path[-1] in parents:
         path.append(parents[path[-1]])
     return path
+
+
+def body_of(file: str, line: int, name: str) -> list[ast.stmt]:
+    """Return the statements of the function that begins at this line, with its decorators."""
+    found = (node for node in _parse(file) if isinstance(node, ast.FunctionDef) and node.name == name)
+    return next(
+        (node.body for node in found if line in (node.lineno, *(each.lineno for each in node.decorator_list))), []
+    )
 
 
 def in_function(path: list[ast.AST]) -> list[ast.AST]:

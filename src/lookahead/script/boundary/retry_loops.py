@@ -13,7 +13,7 @@ from lookahead.script.boundary import flow
 
 _SUCCESS = 200
 _OF_A_SUCCESS = {"ok": True, "is_success": True, "is_error": False, "status": _SUCCESS, "status_code": _SUCCESS}
-_CHORES = "sleep", "close", "aclose", "raise_for_status", "debug", "info", "warning", "error", "exception"
+_CHORES = *flow.CHORES, "close", "aclose", "raise_for_status"
 
 
 @lru_cache(256)
