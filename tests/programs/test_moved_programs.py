@@ -34,6 +34,7 @@ LEAVES_A_LOG = (
     'db.execute("create table t as select 7"); os.rename("new", "rows.db"); os.rename("new-wal", "rows.db-wal"); '
     "os._exit(0)"
 )
+LABELS = "import os; os.setxattr('a', 'user.url', b'1')"
 POOL_TOOL = """
 import concurrent.futures, lookahead
 @lookahead.tool
@@ -109,6 +110,10 @@ CASES = {  # What the script does before its move, and after.
     "a command overwrites a closed database with text": (
         DATABASE + 'db.close(), sh("seq 500 > rows.db")',
         'sh("md5sum rows.db")',
+    ),
+    "a command sets an owner and an attribute": (
+        f'sh("touch a; chown 12:34 a; true"), subprocess.run([os.environ["PY"], "-c", {LABELS!r}]), sh("chmod 444 a")',
+        'print(os.getxattr("a", "user.url"), flush=True), sh("stat -c %u:%g:%a a")',
     ),
     "a command links to an open file": (
         'file = open("b", "a", buffering=1)\nprint(1, file=file), sh("ln b a"), print(2, file=file)',

@@ -149,6 +149,5 @@ def test_a_disk_that_cannot_be_watched_counts_as_changed():
 
 
 @needs_watching
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a write or a new program shows whose a process is")
 def test_a_forks_removal_parks_a_resume_on_another_machine(resume):
     assert resume("", SKIPPED_TOOL.format('fork(lambda: os.remove(os.environ["AWAY"] + "/old"))')).code == 75

@@ -125,6 +125,12 @@ def test_one_that_it_fills_alike_goes_on(attempts):
     assert (attempts.cwd / "slot").read_text() == "baok00"
 
 
+@pytest.mark.parametrize(("value", "code"), [("IS_FIRST", 75), ("1", 0)])
+def test_what_it_appends_through_an_open_file_is_compared(attempts, value, code):
+    crashed(attempts, f'libc.write((file := open("out", "a")).fileno(), b"%d" % {value}, 1), sh("true")')
+    assert (attempts.run().code, (attempts.cwd / "out").read_text()) == (code, "1")
+
+
 STRAGGLER = """
 is_live = []
 def pay():

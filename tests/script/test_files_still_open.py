@@ -26,7 +26,6 @@ print(IS_FIRST, file=(file := open("out", "a")), flush=True), os.system("true"),
 
 UNNOTICED = {  # What differs on replay, and so should park it.
     "what C code prints": 'libc.puts(b"a" if IS_FIRST else b"b"), libc.fflush(None)',
-    "what C code appends through an open file": 'libc.write((file := open("out", "a")).fileno(), b"%d" % IS_FIRST, 1)',
     "bytes of a memory map that are overwritten later": """
 import mmap
 (file := open("slot", "w+b")).truncate(1)

@@ -6,7 +6,10 @@ No checkpoint has those files. The keeper learns of them from the kernel: see `r
 from __future__ import annotations
 
 import os
+import posix
+from contextlib import suppress
 
+from lookahead.process import forks
 from lookahead.record import notes
 from lookahead.script.children import keeper_link
 from lookahead.script.files import raw
@@ -23,6 +26,8 @@ class Elsewhere:
         self._running: set[int] = set()
         self._changed: set[str] = set()  # These count only for as long as they exist.
         self._lasting: set[str] = set()
+        if self._recorder.home.is_fresh:
+            os.register_at_fork(after_in_child=self._show_fork)
 
     def watch(self, command: int, relays: tuple[tuple[int, int], ...] = ()) -> None:
         """Call before a command starts. A process that one has left running counts as one, and so do a tool's forks."""
@@ -30,6 +35,12 @@ class Elsewhere:
             with self._recorder.lock:
                 self._running.add(command)
                 keeper_link.ask(keeper_link.WATCH, relays)
+
+    def _show_fork(self) -> None:
+        """In a fork. The keeper knows the run's processes by a write, and this one may only go on to remove a file."""
+        if self._running and forks.unnoticed.thread is None:
+            with suppress(OSError), self._recorder.quiet:
+                posix.close(posix.open(self._recorder.top, os.O_TMPFILE | os.O_WRONLY, 0o600))
 
     def note(self, command: int) -> None:
         """Call once a command has ended, before its end is noted."""

@@ -1,7 +1,7 @@
 """Checks for a run that an earlier release began, whose record lacks the sums and doubts that a resume relies on.
 
 The absence of such a note proves nothing there. So replay looks for the proof in the files and in the order of the
-notes, and parks if it is not found.
+notes, and parks if it is not found. C code's appends are checked in the same way.
 """
 
 from __future__ import annotations
@@ -28,21 +28,21 @@ def _refuse(recorder: Recorder, path: str, what: str) -> None:
         noted.note(fact, True)
 
 
-def check_appends(recorder: Recorder, handle: Handle, size: int) -> None:
-    if _appends_differ(recorder, handle, size):
+def check_appends(recorder: Recorder, handle: Handle, size: int, are_native: bool) -> None:
+    """C code's appends have no sums in any record. Of the others, those that a command may have edited pass."""
+    if (are_native or not recorder.earlier.has_commands) and _appends_differ(recorder, handle, size):
         _refuse(recorder, handle.path, f"go on though it now writes something else to {handle.path} than the run did")
 
 
 def _appends_differ(recorder: Recorder, handle: Handle, size: int) -> bool:
     """Tell whether replay has appended a line since the last mark that the real file lacks.
 
-    At this point the run had made the file `size` bytes long. One that has since been cut or replaced tells nothing,
-    and nor does one that a command may have edited.
+    At this point the run had made the file `size` bytes long. One that has since been cut or replaced tells nothing.
     """
     found = raw.status(handle.path)
     if not (found and found.st_ino == handle.inode and found.st_size >= size):
         return False
-    if recorder.earlier.has_commands or recorder.short(handle.path) in recorder.earlier.rewritten:
+    if recorder.short(handle.path) in recorder.earlier.rewritten:
         return False
     try:
         there = b"".join(raw.read_file(handle.path, handle.size, size))

@@ -23,3 +23,4 @@ class Change(NamedTuple):
     tally: int = 0  # Of the script's operations on it, and on its other `names`.
     names: tuple[str, ...] = ()
     origin: str = ""  # The name that its file had before, if that file is open or has other names.
+    extras: Any = ()  # As from `saving.extras_of`.

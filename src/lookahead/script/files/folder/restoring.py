@@ -14,7 +14,7 @@ from contextlib import suppress
 from lookahead.core.packs import MAX_RUN_BYTES
 from lookahead.script.files import raw, room
 from lookahead.script.files.folder.changes import DATABASE, GONE, IN_PLACE, LEFT, LINK, LOST, MIXED, NEW, Change
-from lookahead.script.files.folder.saving import COMPANIONS, OpenFiles, content_of
+from lookahead.script.files.folder.saving import COMPANIONS, OpenFiles, content_of, extras_of
 from lookahead.workspace.chunks import Unavailable, digest_of
 
 TYPE_CHECKING = False
@@ -163,6 +163,7 @@ class Restorer:
             if stat.S_ISDIR(change.mode):
                 with suppress(OSError):
                     posix.chmod(change.path, stat.S_IMODE(change.mode))
+            _set_extras(change)
             self._set_time(change)
             self._authorship.accept(change.path)
             if change.how != GONE:
@@ -261,6 +262,25 @@ class Restorer:
                 posix.utime(change.path, ns=(change.time, change.time), follow_symlinks=False)
                 return True
         return False
+
+
+def _set_extras(change: Change) -> None:
+    """As far as this runner's user and disk allow."""
+    path, extras = change.path, dict(change.extras)
+    if change.how not in (IN_PLACE, NEW, DATABASE) or not (found := raw.status(path, follow=False)):
+        return
+    with suppress(OSError):
+        if owner := extras.pop("", None):
+            posix.lchown(path, *owner)
+    if (old := dict(extras_of(path, found)).keys() - {""}) or extras or (owner and not stat.S_ISLNK(change.mode)):
+        with suppress(OSError):
+            posix.chmod(path, stat.S_IMODE(change.mode) | stat.S_IWUSR)
+            for name in old:
+                posix.removexattr(path, name)
+            for name, value in extras.items():
+                posix.setxattr(path, name, value)
+        with suppress(OSError):
+            posix.chmod(path, stat.S_IMODE(change.mode))
 
 
 def _inode(path: str) -> int:

@@ -14,6 +14,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     import os
     from collections.abc import Iterable
+    from typing import Any
 
     from lookahead.script.files.folder.authorship import Authorship, Survey
     from lookahead.script.files.handles import Handles
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     from lookahead.workspace.chunks import Chunks
 
 COMPANIONS = "-wal", "-shm", "-journal"
+_RUNNERS = "user.lookahead"  # A runner labels each attempt's folder with this attribute.
 _MAGIC = b"SQLite format 3\0"
 _LARGEST_DATABASE = 256 << 20  # Of those that the script has open, since they are copied in memory.
 
@@ -50,6 +52,17 @@ def content_of(path: str, found: os.stat_result, is_image: bool, handles: Handle
     if found.st_ino in OpenFiles(handles).all:
         data = images.without_counters(data)
     return with_fine_tail(data[at : at + raw.CHUNK] for at in range(0, len(data), raw.CHUNK))
+
+
+def extras_of(path: str, found: os.stat_result) -> tuple[tuple[str, Any], ...]:
+    """Return the extended attributes that programs have given a path, and under no name its owner, if not we."""
+    extras: list[tuple[str, Any]] = []
+    if (owner := (found.st_uid, found.st_gid)) != (posix.geteuid(), posix.getegid()):
+        extras.append(("", owner))
+    with suppress(OSError):
+        names = sorted(posix.listxattr(path, follow_symlinks=False))
+        extras += [(one, posix.getxattr(path, one)) for one in names if one.startswith("user.") and one != _RUNNERS]
+    return tuple(extras)
 
 
 class Saver:
@@ -160,7 +173,7 @@ class Saver:
             if found.st_size > (min(self._chunks.room, _LARGEST_DATABASE) if how == DATABASE else self._chunks.room):
                 raise OSError
             digests = self._chunks.add(content_of(path, found, how == DATABASE, self._handles))
-            return Change(how, path, found.st_mode, found.st_mtime_ns, digests)
+            return Change(how, path, found.st_mode, found.st_mtime_ns, digests, extras=extras_of(path, found))
         except (FileNotFoundError, NotADirectoryError):
             return Change(GONE, path)
         except TimeoutError:  # It is from a signal's handler, so the script has to get it.
