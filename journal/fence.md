@@ -42,7 +42,7 @@ may have run before, so any send there may be a repeat. The price is one needles
 comes just after the crash, before any further step. Python's own sends are recorded beforehand, and are spared that.
 
 Threads blur "first new step": one thread may reach it while another has only just been given its last recorded result.
-So the tracer leaves only when no recorded step is left, and the other threads have all blocked, or 1 s has passed.
+So the tracer leaves only when no recorded step is left, and [stays with each thread that is still at work](watching-c-code.md).
 
 ## Parking from inside C
 
