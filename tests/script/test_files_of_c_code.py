@@ -90,6 +90,14 @@ def test_what_has_not_changed_since_needs_no_park(attempts, what):
     attempts.finish()
 
 
+def test_nor_does_a_cache_that_it_had_filled_at_that_point(attempts, tmp_path):
+    env = {"XDG_CACHE_HOME": str(cache := tmp_path / "cache")}
+    cache.mkdir()
+    fills = f'libc.usleep(30_000), libc.open(b"{cache}/a", 0) > 0 or libc.creat(b"{cache}/a", 0o600)'
+    attempts.write(f"{HEAD}call(0), {fills}, call(1), call(2), crash()")
+    assert [attempts.run(env=env | more).code for more in ({"CRASH": ""}, {})] == [-9, 0]
+
+
 DELIVERIES = {
     "written": 'io.FileIO("box/order", "w")',
     "renamed there": 'io.FileIO("part", "w"), libc.rename(b"part", b"box/order")',

@@ -26,9 +26,10 @@ _MOST_LINKS = 40  # As many as the kernel follows.
 
 
 class Later:
-    def __init__(self, progress: Progress, ahead: Ahead, has_threads: bool) -> None:
+    def __init__(self, progress: Progress, ahead: Ahead, has_threads: bool, cache: str) -> None:
         """If the record `has_threads` or tasks, it may go on past the main thread's last time."""
         self._progress, self._ahead, self._has_threads = progress, ahead, has_threads
+        self._cache = cache  # A library that made a file there reads it in place of making it again.
         self._public = os.getcwd() + "/", raw.scratch_folder() + "/", "/tmp/"  # These and the folders above them.
         self.written: set[str] = set()  # By this attempt.
         self._made: set[str] = set()  # The folders that it has made.
@@ -91,7 +92,7 @@ class Later:
         return self._ahead.has(path) or (not self._ahead.is_level(path, found) and self._is_later(path, time, thread))
 
     def _is_later(self, path: str, time: int, thread: int) -> bool:
-        return self._is_after(time, thread, path in self._ahead.changed)
+        return self._is_after(time, thread, path in self._ahead.changed or path.startswith(self._cache))
 
     def _is_after(self, time: int, thread: int, may_be_scripts: bool = False) -> bool:
         """A change of the script's that replay has passed has a time just after the one that was noted for it."""

@@ -81,7 +81,9 @@ class Progress:
         """
         shared, slot = self._shared, _slot(thread)
         if self.is_in_step(thread):
-            return min(shared[_MAINS], shared[_NEXT] or shared[_MAINS])
+            # What came in the last tick is a call's own doing, unless the next one followed soon enough to cause it.
+            time = max(shared[_MAINS], 0 if 0 < shared[_NEXT] < shared[_LAST] + TICK else shared[_LAST])
+            return min(time, shared[_NEXT] or time)
         return max(shared[_FLOOR], shared[slot + _WOKE] * (shared[slot + _OWNER] == thread))
 
     def takes_excuse(self, thread: int) -> bool:
