@@ -184,6 +184,11 @@ async def test_a_temporary_file_can_be_renamed_into_the_runs_folder(gateway):
     assert await gateway.start(source, team="red").line() == "['1', '2'] False again []"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="/tmp is another file system inside the walls")
+async def test_it_can_be_linked_there(gateway):
+    await gateway.start("import os, tempfile\nos.link(tempfile.mkstemp()[1], 'made')", team="red").output()
+
+
 async def test_a_write_to_a_place_that_is_not_kept_fails(gateway):
     source = f"""{TRYING}
         print([works(os.makedirs, path) for path in ("/srv/reports", "/var/reports", "/home/reports", "/tmp/reports")])
