@@ -66,6 +66,10 @@ async def insist_in_a_task():
             except httpx.HTTPStatusError:
                 await asyncio.sleep(0.1)
 
+def with_decorator():
+    import tenacity
+    return tenacity.retry(retry=tenacity.retry_if_result((429).__eq__))(pay)()
+
 ORDER = {"model": "sim", "store": True, "messages": [{"role": "user", "content": "pay"}]}
 
 def with_sdk(**options):
@@ -112,6 +116,7 @@ def payments(place):
         "asyncio.run(with_async_sdk())",
         "insist()",
         "insist(own)",
+        "tool(with_decorator)()",
         "tool(insist)()",
         "asyncio.run(insist_in_a_task())",
     ],

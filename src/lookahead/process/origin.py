@@ -9,7 +9,7 @@ from _thread import _count
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, lru_cache
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType
 
 from lookahead.process import late_threads
 from lookahead.process.threads import RLock, get_ident, start_new_thread
@@ -143,20 +143,36 @@ def library_call() -> FrameType | None:
         if is_in_task and not frame.f_code.co_flags & RESUMABLE:
             break
         is_in_task |= bool(frame.f_code.co_flags & _COROUTINE)
-        if not name.startswith(_LIBRARIES[1]) and ("/site-packages/" in name or "/dist-packages/" in name):
+        if _is_installed(name):
             found = frame
         frame = frame.f_back
     return found
 
 
 def callers() -> list[tuple[FrameType, Place | None]]:
-    """Return the `library_call`, if there is one, and then each of the user's frames with its present place."""
+    """Return the `library_call`, and then the user's frames with their places, and libraries' decorators."""
     found: list[tuple[FrameType, Place | None]] = [(frame, None)] if (frame := library_call()) else []
     frame = sys._getframe(1)
     while frame:
-        found += [(frame, place(frame))] if is_users(frame.f_code.co_filename) else []
+        if is_users(frame.f_code.co_filename):
+            found.append((frame, place(frame)))
+        elif found and found[-1][1] and _decorates(frame, found[-1][0].f_code):
+            found.append((frame, None))
         frame = frame.f_back
     return found
+
+
+def _decorates(frame: FrameType, code: CodeType) -> bool:
+    """Tell whether this is an installed library's closure around the function with that code."""
+    if not (frame.f_code.co_freevars and _is_installed(frame.f_code.co_filename)):
+        return False
+    enclosed = map(variables(frame).get, frame.f_code.co_freevars)
+    is_called_by_user = frame.f_back is not None and is_users(frame.f_back.f_code.co_filename)
+    return is_called_by_user and any(type(each) is FunctionType and each.__code__ is code for each in enclosed)
+
+
+def _is_installed(filename: str) -> bool:
+    return not filename.startswith(_LIBRARIES[1]) and ("/site-packages/" in filename or "/dist-packages/" in filename)
 
 
 def is_called_by_script() -> bool:
