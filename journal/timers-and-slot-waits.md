@@ -18,5 +18,23 @@ decide, if it has any. For a queue or an event nothing says which call is meant,
 Counting all offspring for every timer let a grader pass a solution that was too slow. So where the stack shows what the setter waits for,
 only that counts. It also stopped heartbeats. A bound on the hold would bring the false timeouts back, so a loop's shape tells a period from a deadline.
 
-A deadline by the clock cannot be held. `overdue.py` parks a second try after a wait for a slot only if it equals the first, since a main
-thread that calls a model beside a pool has the same shape as a retry with other arguments. A read that is late by the clock stays a known issue.
+An event, a queue or a lock does not say who will end the wait. `wakers.py` walks the variables of the threads and tasks that a call may have made late,
+and holds the wait only if they can get at it. No rule can be exact: in `post() or done.set()`, only the answer that has not come tells whether the job will set the event.
+
+## Deadlines by the clock
+
+These cannot be held. The first three rows were ruled out by reasoning.
+
+| Option | Fault |
+|---|---|
+| Take the lost time off a reading | A script would believe in a lease or a token that has run out. |
+| Return a subclass of `float` that notices comparisons | Serialisers that go by the exact type refuse it. |
+| Park before the next side effect | Output and files would show the missed deadline first. |
+| Work each comparison out from the source, with and without the lost time | Chosen: `comparisons.py` and `deadlines.py`. |
+
+The first version parked 7 of 13 scripts that read the clock under a full quota and missed no deadline. They logged slow calls, formatted a duration, computed
+a rate, kept a cache or took a distant limit from a function. With rules for those, none of the same 13 parks. No other scripts were counted.
+
+What is left has no comparison to find. `sleep(2); print(job.done())` is a deadline or a progress line by its author's intent alone, and to hold or park
+it would stop every such line. A deadline that is renewed after it passes looks like a throttle. For these, `overdue.py` parks a second try after a wait for
+a slot if it equals the first, since a main thread that calls a model beside a pool has the same shape as a retry with other arguments.

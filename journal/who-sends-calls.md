@@ -102,6 +102,13 @@ In one run of `faults_at_peak runner 90 12` on a shared machine, a lost runner's
 
 `who-sends-calls/ask-again.patch` asks a lost runner's model calls again while their scripts restart. It came too late to be tested, and is left out.
 
+## No printed stream can outlive every single loss
+
+A server sends the rest of an answer down one connection, which ends on one machine. The providers' usual streams cannot be taken up on another, and a second
+request gives other words. So the loss of that machine parks a script that has used the start. A second runner as the sender would pass both tests, of the gateway's
+death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway is chosen now, since the loss that
+has to be survived is that of 2,000 runners at once. A stream on a gateway that is only paused is not lost, and fetching its rest later was not tried.
+
 ## Keeping output back lost it
 
 A model that tested the change cancelled a run while its runner kept printed words back, and they never reached `logs`. So that part was deleted (`f8035ae` has it).

@@ -9,6 +9,7 @@
   raised in the shadow, so that no aiohttp request started early. Holding every timer while any call is queued would hang a script
   whose own stuck request has the slot. The longest such delay is saved, so that a replayed answer can wait its turn. A timer of
   the script's own, such as `wait_for`, may cover any number of requests, and is left alone.
+  Only the last 256 requests in a pool are remembered, and a longer wait is excused in the same proportion.
 - **Test:** `tests/transport/test_giving_up.py`: a wait for a slot, and a request that had its slot.
   `tests/transport/test_scripts.py`: requests with a total timeout start early.
 - **Cost:** One question for each timer that runs out.

@@ -1,10 +1,9 @@
-# An async tool's command after a request holds no slot (open)
+# An async tool's command after a request holds no slot
 
 - **Found by:** a model that attacked the quota's fixes
 - **How it showed:** Four such tools put four commands at a server with a quota of 1.
 - **Cause:** The tool has given its slot to the request, and a task cannot wait in the sync code that starts a command.
-- **Fix:** Tried, and taken back: a wait in asyncio's own coroutine for starting a command. It kept the quota. But that wait
-  lay inside the script's timeout for the command, so 10 of 24 tests that took 0.1 s were reported as timed out. A wrong
-  answer is worse than the excess.
-- **Test:** tests/script/test_slots.py, `test_an_async_tool_keeps_to_its_quota_after_a_request`, expected to fail.
+- **Fix:** It waits in asyncio's own coroutine for starting a command. That was once taken back, since the wait ran out the
+  script's timeout for the command in 10 of 24 tests. Timers now leave such waits out.
+- **Test:** tests/script/test_slots.py, `test_an_async_tool_keeps_to_its_quota_after_a_request`.
 - **Cost:** None.

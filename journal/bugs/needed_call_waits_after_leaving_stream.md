@@ -4,9 +4,7 @@
 - **How it showed:** Under `model=4`, a script closed a stream at its first word, and its next call waited for guesses of 20
   s.
 - **Cause:** The stream drains in the run's seat, since the server is not declared to stop at a hang-up.
-- **Fix:** None. The guesses leave before anything shows that the answer is a stream, so only a second seat for every run
-  would help, and a script that leaves two streams would need a third. With any guess out, enough left streams make a call
-  wait or the server pass its quota. `--cancellable` ends the wait.
-- **Test:** `tests/session/test_finding_quotas.py`, `test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses`,
-  expected to fail.
-- **Cost:** None.
+- **Fix:** A local quota keeps one slot from guesses while a tool's answers are streams, or may be and none has come yet. A cluster
+  has its reserve. Several left streams [cannot be provided for](../limits-of-quotas.md).
+- **Test:** `tests/session/test_finding_quotas.py`, `test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses`.
+- **Cost:** Such a run has one guess fewer in flight, and none under a quota of 2.

@@ -267,6 +267,19 @@ def test_an_alarm_with_no_handler_leaves_it_out_and_still_ends_the_script(script
     assert (outcome.code, outcome.stdout) == (-signal.SIGALRM, "answered\n"), outcome.stderr
 
 
+WITHIN_REACH = """
+done = threading.Event()
+pool.submit(lambda: post("quick/a") or done.set())
+pool.submit(lambda: (time.sleep(4), done.set()))
+print(done.wait(1)), post("set"), post("release/a")
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only the call's answer tells who will set the event")
+def test_an_event_that_a_late_job_could_have_set_and_did_not_is_not_held(scripts):
+    assert run(scripts, WITHIN_REACH)[0].stdout == "False\n"
+
+
 COUNTED = """
 job = pool.submit(post, "quick/a")
 time.sleep(2), print(job.done()), post("set"), post("release/a")

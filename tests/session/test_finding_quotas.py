@@ -90,14 +90,20 @@ class Slow(Provider):
         yield Part(key, 1, b"data: [DONE]\n\n", True)
 
 
-def test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses():
+@pytest.mark.parametrize(
+    "streams",
+    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="each drains in a slot, and one is spare"))],
+)
+def test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses(streams):
     async def scenario(fleet):
         session = (run := Run(fleet, "run")).script.session
         await session.open(fresh=True)
-        session.receive(Need("stream", CALL, chat(stream=True)))
-        run.guess(run.keys(3))
-        await asyncio.sleep(2)
-        session.receive(Leave("stream")), session.receive(Need("next", CALL, chat()))
+        for number in range(streams):
+            session.receive(Need(f"stream{number}", CALL, chat(stream=True)))
+            run.guess(run.keys(3))
+            await asyncio.sleep(2)
+            session.receive(Leave(f"stream{number}"))
+        session.receive(Need("next", CALL, chat()))
         await asyncio.sleep(1)
 
     play(scenario, provider := Slow(), limit=Limit(4))

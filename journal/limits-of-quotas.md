@@ -1,0 +1,15 @@
+# What no quota can promise
+
+These are arguments, and no measurements. Each assumes that a server never gets more than its quota, and that some guess is sent.
+
+| Known issue | Why it stays |
+|---|---|
+| A burst of needed calls waits for guesses | With one guess in N slots, N new calls may come at once, and one has to wait for that slot. A hang-up shortens the wait to the time that the server takes to see it. Only an empty quota is safe. |
+| A call after a timeout, or after several left streams | Each leaves work at a server that ignores hang-ups, so one thread can make the same burst. One spare slot covers one stream. Nearly every call has a timeout, so none is kept for that. |
+| A rise in demand under a rate | The same, with a minute in place of the call's length: nothing gives a sent request back. |
+| A dead run's guesses, and a lost node's calls, keep their slots | The server may still be working on them, and does not say. To free a slot sooner passes the quota if it is. |
+| A call that nobody watches outlasts its slot | The reverse: any finite rest is too short for some call, and an endless one loses the slot. |
+| A model that reasons unannounced passes the limit on waste | Its first bill comes with its first answer. Only waiting for that answer, before any guess of any run, would bound it. |
+| An idle generator's command passes the quota | Its reader may be waiting for the call that wants the slot. One of the two promises has to give, and a hang is worse. |
+
+A page with status 200 that says "busy" is like these: a server may give the same bytes as its true answer, so only never keeping a guess rules it out.
