@@ -11,4 +11,4 @@ To ignore the mark would be simpler, but would take all work on pandas, numpy an
 ## What a mark still has to be true for
 
 Native code that draws from a generator which was seeded before the fork makes no system call, and nor does a read of the monotonic clock break the seal.
-A function that does either is not pure. A library's object is as good as its own pickle.
+The inputs that a run records, such as `uuid_utils` ids, do end the worker. A function that takes any other is not pure. A library's object is as good as its own pickle.

@@ -14,6 +14,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Container
 
 is_shadow = False
+is_sealed = False
+"""This process does local work for the script, and has to end if that does more than compute."""
 kept: list[object] = []
 """In a shadow, what the script's other threads held."""
 _deafness = RLock()

@@ -17,6 +17,7 @@ from functools import cache
 from types import BuiltinFunctionType
 from typing import Any, NoReturn
 
+from lookahead.process import forks
 from lookahead.shadow.processes import sandbox
 from lookahead.shadow.processes.filters import SEALED_LINK
 
@@ -46,6 +47,7 @@ def close(link: int) -> int:
     for low, high in _clock_pages():
         sandbox.blank(low, high - low)
     sandbox.load(program)
+    forks.is_sealed = True
     return SEALED_LINK
 
 
