@@ -99,3 +99,8 @@ def register(**handlers: Callable[[], object]) -> None:
 def _run(handler: Callable[[], object]) -> None:
     if unnoticed.thread != get_ident():
         handler()
+
+
+def end_if_sealed() -> None:
+    if is_sealed:
+        posix._exit(1)

@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 
 _DEPTH = 3  # Of containers and of the package's own objects, inside each other.
 _MOST_ITEMS = 64  # Of a larger container, only the length counts.
+adapted: set[str] = set()
+"""The packages whose adapters say what a tool has left in them."""
 
 
 class PackageData:

@@ -16,7 +16,7 @@ from zlib import crc32
 
 from lookahead.core.errors import Unsaveable
 from lookahead.record import private, values
-from lookahead.script.calls.package_data import PackageData
+from lookahead.script.calls.package_data import PackageData, adapted
 from lookahead.script.calls.reach import Look
 
 TYPE_CHECKING = False
@@ -62,7 +62,7 @@ class Witness:
         """Call before a body that may have to be skipped. With no `senders` known, any package in reach may be one."""
         if senders is None:
             senders = {name.partition(".")[0] for name in self._before.libraries | self._before.imports}
-        self._packages = {name: PackageData(name) for name in senders - sys.stdlib_module_names - NEVER_SEND}
+        self._packages = {name: PackageData(name) for name in senders - sys.stdlib_module_names - NEVER_SEND - adapted}
 
     @property
     def is_whole(self) -> bool:

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import posix
-
 from lookahead.process import forks
 from lookahead.process.threads import get_ident
 from lookahead.record.past import is_passing_time
@@ -32,8 +30,7 @@ class Readings:
 
     def recorded(self, kind: str, produce: Callable[[], T]) -> T:
         """Return the next saved input of this kind, or else a new one, which is saved."""
-        if forks.is_sealed:  # The kernel does not see every input, such as one from a library's own generator.
-            posix._exit(1)
+        forks.end_if_sealed()  # The kernel does not see every input, such as one from a library's own generator.
         value: T = self.recall(kind) if self._position.is_resumed else MISSING
         if value is MISSING:
             self.note(kind, value := produce())

@@ -15,6 +15,7 @@ from __future__ import annotations
 
 from functools import partial
 
+from lookahead.script.calls import package_data
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -59,5 +60,6 @@ def _adapt(crossings: Crossings, fence: Fence, adapter: str, module: ModuleType)
     port = Port(crossings, fence, module.__name__.partition(".")[0])
     try:
         import_module(f"{__name__}.{adapter}").adapt(port, module)
+        package_data.adapted.add(port.library)
     except (AttributeError, ImportError):
         port.undo()
