@@ -24,7 +24,6 @@ from lookahead.core.config import Config, Node
 _SKIPPED = "# This timeline was promised in an election that did not finish.\n"
 _STATE = f"""
 select not pg_is_in_recovery(),
-       pg_last_wal_replay_lsn()::text,
        (select wait_event from pg_stat_activity where backend_type = 'startup'),
        current_setting('primary_conninfo'),
        (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
@@ -325,7 +324,9 @@ class Postgres:
                 self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
             )
         # In this order, a promotion between the two cannot show a primary on its old timeline.
-        primary, replayed, waits_for, wanted, receiving, link, damaged, writing, readers = (await self._rows(_STATE))[0]
+        primary, waits_for, wanted, receiving, link, damaged, writing, readers = (await self._rows(_STATE))[0]
+        # Read any earlier, this could be from before the replay ran out of log.
+        [(replayed,)] = await self._rows("select pg_last_wal_replay_lsn()::text")
         system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
         sources = {self._place(conninfo) for conninfo in (wanted or None, receiving) if conninfo is not None}
         return Replica(

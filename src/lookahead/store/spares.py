@@ -15,7 +15,8 @@ from lookahead.store.primary import Lane, Rows
 
 log = logging.getLogger(__name__)
 
-MEND = "SELECT * FROM mend_from_spares()"
+# Two at once would each wait for the lock that the other has taken to count.
+MEND = "SELECT mend_from_spares() WHERE pg_try_advisory_xact_lock(hashtext('lookahead spares'))"
 _REST, _LONGEST_REST_SECONDS = 50, 60.0  # The first is a multiple of the time that a count took.
 
 
