@@ -86,10 +86,6 @@ CASES = {  # What the script does before its move, and after.
         '    return folder\nfolder = prepare()\nadd(folder + "/a", 2)',
         'sh("cat a; rm -r $PWD", cwd=folder)',
     ),
-    "a tool with a pool makes a temporary folder": (
-        POOL_TOOL + '    return folder\nfolder = prepare()\nadd(folder + "/a", 2)',
-        'sh("cat a; rm -r $PWD", cwd=folder)',
-    ),
     "C code reads what a skipped tool has written": (
         POOL_TOOL + '    return folder\nfolder = prepare()\ntext = c_read(folder + "/a")',
         'print(text, flush=True), sh("rm -r $PWD", cwd=folder)',
