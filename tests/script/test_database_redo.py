@@ -1,5 +1,6 @@
 """A resume makes a server's transaction again only if what it depended on, unseen by the script, is still the same."""
 
+import psycopg
 import pytest
 
 from lookahead.script.boundary.drivers.catalog import use_of
@@ -27,6 +28,14 @@ def crashed(trial, driver, before, open_part, after=()):  # noqa: F811
     return run
 
 
+def as_another_client(run, driver, statement):
+    """It hangs up, so that a resume need not wait for its count of deletions."""
+    if driver == "pymysql":
+        return run.sql(statement)
+    with psycopg.connect(host="127.0.0.1", port=run.env["PORT"], user="load", dbname="postgres") as other:
+        other.execute(statement)
+
+
 def assert_parks_until_settled(run, words):
     assert words in run.parks() and not run.rows()
     outcome = run.attempts.settle("--not-done", env=run.env)
@@ -39,7 +48,7 @@ def assert_parks_until_settled(run, words):
         ("psycopg", [COPY], "", ""),
         ("pg8000", [COPY], "create table {}.apart as select 1", ""),
         ("psycopg2", [COPY], UPDATE, "may have changed"),
-        ("psycopg", [COPY], f"{DELETE}; select pg_stat_force_next_flush()", "may have changed"),
+        ("psycopg", [COPY], DELETE, "may have changed"),
         ("psycopg", ["create table kept as table stock"], UPDATE, "may have changed"),
         ("psycopg", ["prepare p as insert into t select n from stock", "execute p"], UPDATE, "may have changed"),
         ("psycopg", ["insert into t select count(*) from stock"], "truncate {}.stock", "may have changed"),
@@ -52,12 +61,32 @@ def assert_parks_until_settled(run, words):
 def test_a_statement_is_made_again_only_on_the_rows_that_it_had(trial, driver, open_part, other, words):  # noqa: F811
     run = crashed(trial, driver, STOCK, open_part, ["fetch 1 from c"] * ("cursor" in open_part[0]))
     if other:
-        run.sql(other.format(run.env["NAME"]))
+        as_another_client(run, driver, other.format(run.env["NAME"]))
     if words:
         assert_parks_until_settled(run, words)
     else:
         run.attempts.finish(env=run.env)
         assert run.rows() == [1, 15][: 1 + (open_part == [COPY])]
+
+
+def test_a_cursor_does_not_miss_a_deletion_that_its_server_has_yet_to_count(trial):  # noqa: F811
+    run = crashed(trial, "psycopg", STOCK, ["declare c cursor for select n from stock"], ["fetch 1 from c"])
+    run.sql("select pg_stat_force_next_flush(), count(*) from pg_class"), run.sql(DELETE.format(run.env["NAME"]))
+    assert "Opened again" in run.parks()
+
+
+def test_an_operator_can_stand_in_for_a_statement_that_now_raises(trial):  # noqa: F811
+    source = """
+    with (db := connect()).transaction():
+        db.execute("insert into t values (5, 5)"), stop(1), db.execute("insert into t values (1)"), stop(2)
+    """
+    (run := trial("psycopg", source)).crash(1)
+    run.sql(f"insert into {run.env['NAME']}.t values (5, 5)")
+    assert "raised UniqueViolation" in run.parks()
+    run.attempts.settle("--done", env=run.env | {"CRASH": "2"})
+    assert run.rows() == [5]
+    run.attempts.finish(env=run.env)
+    assert run.rows() == [1, 5]
 
 
 @pytest.mark.parametrize("driver", ["psycopg", "pymysql"])

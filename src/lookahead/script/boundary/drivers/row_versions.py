@@ -2,6 +2,7 @@
 
 Each version of a row names the transaction that wrote it, so a mark is a snapshot: the transactions that had ended.
 A deleted row leaves no version to see. For those, a mark has the server's own count of each table's deletions.
+A session may add its own to that count only some seconds later, so a check first waits for that.
 """
 
 from __future__ import annotations
@@ -9,9 +10,11 @@ from __future__ import annotations
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
+from lookahead.process.threads import pause
+
 Rows = Callable[[str], list[Any]]
 
-_SNAPSHOT = "select pg_catalog.txid_current_snapshot()::text"
+_SNAPSHOT = "select pg_catalog.txid_current_snapshot()::text, extract(epoch from now())::text"
 # The tables with these names, in the search path or a schema that is named, and their partitions and children.
 _TABLES = """
     with recursive reached (id, word) as (
@@ -25,6 +28,14 @@ _TABLES = """
         then pg_catalog.pg_stat_get_tuples_deleted(id)::text else pg_catalog.clock_timestamp()::text end
     from reached join pg_catalog.pg_class c on c.oid = id
 """
+# For how many more seconds a session that has worked since the mark may keep its counts to itself.
+_UNREPORTED = """
+    select coalesce(max(11 - extract(epoch from pg_catalog.clock_timestamp() - state_change)), 0)::text
+    from pg_catalog.pg_stat_activity
+    where datname = pg_catalog.current_database() and pid <> pg_catalog.pg_backend_pid() and usename is not null
+        and extract(epoch from state_change) > {since} and backend_start < (
+            select backend_start from pg_catalog.pg_stat_activity where pid = pg_catalog.pg_backend_pid())
+"""
 _AS_WORD = "pg_catalog.regexp_replace(lower({}::text), '[^[:alnum:]_]', '_', 'g')"
 _XIDS = 2**32
 
@@ -32,13 +43,15 @@ _XIDS = 2**32
 class Mark(NamedTuple):
     snapshot: str
     deletions: Collection[str]  # A text for each table, which changes with any deletion from it.
+    time: float = 0.0  # The server's.
 
 
 def mark(rows: Rows, names: Collection[str]) -> Mark | None:
     """Call inside the script's transaction. Returns None if the server cannot tell, as one that only speaks its SQL."""
     rows("savepoint lookahead_mark")
     try:
-        return Mark(rows(_SNAPSHOT)[0][0], [state for *_, state in _tables(rows, names)] if names else [])
+        [(snapshot, time)] = rows(_SNAPSHOT)
+        return Mark(snapshot, [state for *_, state in _tables(rows, names)] if names else [], float(time))
     except Exception:
         rows("rollback to lookahead_mark")
         return None
@@ -46,8 +59,12 @@ def mark(rows: Rows, names: Collection[str]) -> Mark | None:
         rows("release lookahead_mark")
 
 
+def await_counts(rows: Rows, since: Mark) -> None:
+    pause(max(float(rows(_UNREPORTED.format(since=since.time))[0][0]), 0.0))
+
+
 def are_unchanged(rows: Rows, since: Mark, tables: Collection[str], names: Collection[str]) -> bool:
-    """`names` are all that the statement reaches, which include those of any schemas."""
+    """Call `await_counts` first. `names` are all that the statement reaches, which include those of any schemas."""
     found = [row for row in _tables(rows, names) if row[0] in tables]
     return all(state in since.deletions for *_, state in found) and not NewRows(rows, since, tables, names).count
 

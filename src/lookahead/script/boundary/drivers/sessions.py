@@ -89,12 +89,16 @@ class Session:
                 "avoid this, commit and unlock before the next slow call. Resume once the server is as it was"
             )
             if outcome.error:  # The transaction may have failed, and its commit would then save nothing.
-                self._park(f"{reason}.")
+                self._park(*self.after_failure(reason, calls[-1].number))
             self.doubt(
                 f"{reason}, or settle it as not done to let the script go on with the results that it had. That "
                 "is right if only its own later writes have changed them.",
                 f"redo.{calls[-1].number}",
             )
+
+    def after_failure(self, reason: str, last: int) -> tuple[str, str | None]:
+        """The message and any key of the park for a call that now raises, among those up to this step."""
+        return f"{reason}.", None
 
     def _park(self, reason: str, key: str | None = None) -> None:
         with self.port.aside(), suppress(Exception):

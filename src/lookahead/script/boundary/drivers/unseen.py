@@ -57,6 +57,8 @@ class Proof:
         if tables and tables not in self._unchanged:
             self._unchanged[tables] = False
             with suppress(Exception):
+                if self._mark and len(self._unchanged) == 1:
+                    row_versions.await_counts(self._rows, self._mark)
                 if self._mark:
                     self._unchanged[tables] = row_versions.are_unchanged(self._rows, self._mark, tables, self._names)
         return self._unchanged.get(tables, True)
