@@ -86,6 +86,30 @@ def test_a_trigger_does_not_count_changes_that_replay_has_left_out(attempts):
     assert "count the changes" in attempts.park()
 
 
+def test_a_function_is_not_left_out_because_one_call_of_it_changed_nothing(attempts):
+    function = "seen = []\ndb.create_function('see', 2, lambda n, _: n == 9 and seen.append(n))\n"
+    attempts.write(f"{HEAD}{function}{make('select count(see(id, zeroblob(1000000))) from jobs')}pause(), crash()")
+    attempts.crash()
+    assert "code-in-statement" in attempts.park()
+
+
+ATTACHES = "db = sqlite3.connect('main.db')\n" + make("create table other (n)", "attach 'jobs.db' as more")
+
+
+def test_a_commit_to_an_attached_file_is_not_made_twice(attempts):
+    kills = "sys.setprofile(lambda _, event, called: event == 'c_return' and called.__name__ == 'commit' and crash())\n"
+    attempts.write(f"{HEAD}{ATTACHES}{make('update jobs set done = done + 1')}{kills}db.commit()")
+    attempts.crash()
+    rows = dump(attempts)
+    assert "was committing" in attempts.park() and dump(attempts) == rows
+
+
+def test_a_transaction_does_not_overwrite_anothers_change_to_an_attached_file(attempts):
+    attempts.write(f"{HEAD}{ATTACHES}{make('update jobs set item = 0')}pause(), crash(), db.commit()")
+    attempts.crash(), await_end(attempts), change(attempts, RENAMES)
+    assert "may have changed" in attempts.park()
+
+
 CASCADE = "create table parts (job references jobs on delete cascade); insert into parts values (1);"
 LAST_ROW = "pause(), crash(), print(cursor.lastrowid, *db.execute('select last_insert_rowid()'))"
 LIKE_PYTHON = {
@@ -103,6 +127,10 @@ sqlite3.register_converter("vector", lambda data: __import__("array").array("b",
 db = sqlite3.connect("jobs.db", detect_types=sqlite3.PARSE_COLNAMES)
 row = db.execute('select item as "item [vector]" from jobs').fetchall()[0]
 pause(), crash(), print(row)
+""",
+    "a function that fills a temporary table": """
+db.create_function("see", 1, (seen := []).append), db.execute("create temp table few (n)")
+db.execute("insert into few values (see(1))"), db.commit(), pause(), crash(), print(seen)
 """,
     "rows before a duplicate": """
 db.execute("create temp table few (n unique)")

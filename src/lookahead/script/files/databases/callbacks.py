@@ -8,8 +8,7 @@ from __future__ import annotations
 from collections import deque
 from contextlib import contextmanager
 
-from lookahead.script.calls.reach import Look
-from lookahead.script.calls.witness import LARGE
+from lookahead.script.calls.handed_code import Watch, is_scripts
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -31,7 +30,8 @@ class Callbacks:
         self._functions: list[Callable[..., Any]] = []
         self._name = self._steps.strands.current().next("sql callbacks", self._steps.scope.get().number)
         self._turns, self._room = 0, _ROOM
-        self._calls: list[tuple[int, tuple[Any, ...]]] | None = []  # None once there is no room for them.
+        self._calls: list[tuple[int, tuple[Any, ...]]] = []
+        self._watches: dict[int, Watch] = {}  # On the functions for whose calls in this turn there is no room.
         self.has_run = False  # SQLite itself has worked in this turn.
         self._given: dict[tuple[int, tuple[Any, ...]], deque[Any]] = {}
         self._may_call = True
@@ -40,10 +40,7 @@ class Callbacks:
         number = len(self._functions)
         self._functions.append(function)
 
-        changes_nothing: bool | None = None  # This is looked into once there is no room for its calls.
-
         def call(*args: Any) -> Any:
-            nonlocal changes_nothing
             if results := self._given and self._given.get((number, args)):
                 if isinstance(result := results.popleft(), Exception):
                     raise result
@@ -54,16 +51,10 @@ class Callbacks:
                 )
             self.has_run = True
             self._room -= _BYTES_A_CALL + sum(len(one) for one in args if type(one) in (str, bytes))
-            if self._room < 0 and changes_nothing is None:
-                before, steps = Look([function], LARGE), self._steps.strands.current().steps
-                result = function(*args)
-                is_same = Look([function], LARGE).equals(before) and self._steps.strands.current().steps == steps
-                changes_nothing, self._calls = is_same, self._calls if is_same else None
-                return result
-            if self._room < 0:
-                self._calls = self._calls if changes_nothing else None
-            elif self._calls is not None:
+            if self._room >= 0:
                 self._calls.append((number, args))
+            elif number not in self._watches and is_scripts(function):
+                self._watches[number] = Watch(self._steps, [function], "SQLite")
             return function(*args)
 
         return call
@@ -88,6 +79,8 @@ class Callbacks:
         try:
             yield
         finally:
+            while self._watches:
+                self._watches.popitem()[1].check()
             if self.has_run:
                 keep(self._calls)
             elif recorded is None:
