@@ -215,3 +215,24 @@ post("more"), IS_FIRST and posix.kill(posix.getpid(), 9), post("last")
     assert attempts.run(env={"STOP": "", "LOOKAHEAD_IGNORE_VARIABLES": "STOP"}).code == -9
     assert attempts.run(env={"LOOKAHEAD_IGNORE_VARIABLES": "STOP"}).code == code
     assert attempts.notes() == ["0", "more", *["last"] * (not code)]
+
+
+def test_a_command_that_ends_before_the_main_thread_can_handle_ctrl_c_was_cut_short(attempts):
+    source = """
+import ctypes
+libc, mutex = ctypes.CDLL(None), ctypes.create_string_buffer(64)
+libc.pthread_mutex_lock(mutex)
+def job():
+    while mutex.raw[0] != 2:  # The main thread waits for it, which no signal ends.
+        pass
+    code = subprocess.call(["sh", "-c", 'test "${STOP+set}" && kill -INT $PPID; exit 0'])
+    libc.pthread_mutex_unlock(mutex)
+    return code
+with ThreadPoolExecutor() as pool:
+    future = pool.submit(job)
+    libc.pthread_mutex_lock(mutex)
+    note(future.result()), print(signal.set_wakeup_fd(-1))
+"""
+    stopped(attempts, source)
+    assert "was cut short" in attempts.park()
+    assert attempts.settle("--not-done").stdout == "-1\n"

@@ -18,6 +18,7 @@ from contextlib import suppress
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import origin, proc
 from lookahead.script.files import raw
+from lookahead.script.files.arrivals import Arrivals
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -102,8 +103,16 @@ def _awaits_child(frame: FrameType) -> bool:
     return frame.f_code.co_name == "ask" and frame.f_locals.get("name") in _ASKED_BY_WAITS
 
 
-def install(tell: Callable[[bool, bool], None]) -> None:
-    """`tell` hears of each signal, and again if the handler raises an exception: see `Stop.hear`."""
+def install(hear: Callable[[bool, bool], None]) -> Callable[[], bool]:
+    """`hear` is told of each signal, and again if the handler raises an exception: see `Stop.hear`.
+
+    Returns a function that tells, once, whether a signal has come of which it has yet to be told.
+    """
+    arrivals = Arrivals()
+
+    def tell(has_raised: bool, kills_commands: bool) -> None:
+        hear(has_raised, kills_commands)
+        arrivals.take()
 
     @wrap(_signal, "signal")
     def _(plain: Any, number: Any, handler: Any, /) -> Any:
@@ -118,6 +127,7 @@ def install(tell: Callable[[bool, bool], None]) -> None:
         if callable(handler := _signal.getsignal(number)):
             with suppress(ValueError):  # This is not the main thread.
                 _signal.signal(number, handler)
+    return lambda: any(number in _STOPS for number in arrivals.take())
 
 
 def _own(handler: Any) -> Any:

@@ -65,7 +65,7 @@ class Steps(Position):
         ways_to_park = parks.Parks(leave_parked, past.asked_anew)
         self.park, self.diverged = ways_to_park.park, ways_to_park.diverged
         self.doubts = Doubts(self, journal, ways_to_park, past.doubts)
-        self.stop = Stop(self, journal, self.doubts)
+        self.stop = Stop(self, journal, self.doubts, lambda: self.count)
         self.quick_tools = QuickTools(journal, self.root, past.passed)
         self.readings = Readings(self, journal, self.quick_tools)
         self._catching_up = RLock()

@@ -20,6 +20,8 @@ from lookahead.record.trail import TOOL
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from lookahead.process.errors import Error
     from lookahead.record.trail import Step
     from lookahead.script.journal import Journal
@@ -28,11 +30,14 @@ if TYPE_CHECKING:
 
 
 class Stop:
-    def __init__(self, position: Position, journal: Journal, doubts: Doubts) -> None:
+    def __init__(self, position: Position, journal: Journal, doubts: Doubts, count: Callable[[], int]) -> None:
+        """`count` gives the number of the latest step."""
+        self._count = count
         self._position, self._journal, self._doubts = position, journal, doubts
         self.can_be_resumed = False  # A cluster run that fails is over, and no signal reaches it.
         self.is_cleaning_up = False  # The main thread has changed files in a way that a resume may take back.
         self.is_under_way = False  # A signal has come, and the script has not gone on with its work since.
+        self.is_signal_due: Callable[[], bool] = bool  # One has come, and waits for the main thread to handle it.
         self._is_unwinding = False  # That signal has become an exception.
         self._last_step = 0  # The latest that had begun when a signal came.
         self._last_command = 0  # The same, for a signal that a command could have caught, or that has raised.
@@ -81,6 +86,8 @@ class Stop:
         """
         is_mains = (starter or get_ident()) == self._position.main_thread
         number = -step.number if starter else step.number
+        if not is_mains and self.is_signal_due():
+            self._last_step = self._last_command = self._count()
         was_running = step.number <= self._last_step
         is_disturbed = self._is_unwinding or (self._position.has_had_signal and self.is_cleaning_up)
         heeds_stop &= step.kind == TOOL or is_disturbed or step.number <= self._last_command
