@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 
-from lookahead.core.errors import PARKED
+from lookahead.core.errors import PARKED, STOPPED
 from lookahead.core.kept import Tally
 from lookahead.store.base import Run
 
@@ -16,7 +16,7 @@ _TRACEBACK = r"(?m)^( *\+ Exception Group )?Traceback \(most recent call last\):
 
 def exit_code(run: Run) -> int | None:
     """As a shell would report it. None while the run is active. A run that has lost files has not succeeded."""
-    if run.state == "finished" and run.ending:
+    if run.ending and (run.state == "finished" or STOPPED in run.ending.notes):
         if run.ending.code == 0 and (tally := tally_of(run)) and tally.lost:
             return FAILED
         return run.ending.code if run.ending.code >= 0 else 128 - run.ending.code
@@ -48,7 +48,7 @@ def error_of(run: Run, stderr: bytes) -> str | None:
     For a script that exited with an error, that is the exception of its last traceback, or else its last line.
     """
     if run.state == "interrupted":
-        return "its process was killed"
+        return "a signal stopped it" if run.ending and STOPPED in run.ending.notes else "its process was killed"
     if outcome_of(run) != "errored":
         return reason_of(run)
     assert run.ending
