@@ -21,7 +21,7 @@ _WAITS_FOR_STRANDS = "threading", "asyncio.", "uvloop", "lookahead.script.thread
 _WAITS_FOR_NO_STRAND = "asyncio.subprocess", "asyncio.base_subprocess", "asyncio.streams", "asyncio.threads"
 _BUILT_ON_CONDITIONS = "threading", "queue", "multiprocessing.pool"
 _SETTERS = "Timer", "call_at", "call_later", "alarm", "setitimer"
-SOURCE = "_lookahead_source"  # An attribute of a future of asyncio's that only passes another's result on.
+SOURCE = "_lookahead_source"  # On a future that only passes another's result on: a weak reference to that one.
 
 
 def by_thread(frame: FrameType | None) -> list[Any] | None:
@@ -80,7 +80,7 @@ def workers_behind(jobs: list[Any] | None, subject: Any) -> list[int]:
         if any(item.future in (jobs or ()) for item in pool.pending_work_items.copy().values()):
             found += pool.processes.values()
     if type(subject).__module__ == "multiprocessing.pool":
-        found += getattr(subject._pool, "_pool", ())
+        found += getattr(getattr(subject, "_pool", None), "_pool", ())
     elif type(subject).__module__ == "multiprocessing.connection":
         found += processes._children
     return [each.pid for each in found if isinstance(each, processes.BaseProcess)]
@@ -116,7 +116,7 @@ def _next_behind(future: Any) -> list[Any] | None:
         return list(future._children)
     if future.done() or hasattr(future, "running"):
         return []
-    if source := getattr(future, SOURCE, None):
+    if source := getattr(future, SOURCE, bool)():
         return [source]
     if not hasattr(future, "get_coro"):
         return None

@@ -25,6 +25,7 @@ _OPERATORS: dict[type, Any] = {
     ast.Add: operator.add, ast.Sub: operator.sub, ast.Mult: operator.mul, ast.Div: operator.truediv,
     ast.FloorDiv: operator.floordiv, ast.Pow: operator.pow, ast.USub: operator.neg,
 }  # fmt: skip
+_DEEPEST = 5  # Of the variables through which a reading is followed.
 _WAITS = "get", "join", "result", "timeout", "wait", "wait_for"
 _PLAIN = "bool", "date", "datetime", "float", "int", "str", "timedelta"
 _PURE = "abs", "float", "int", "max", "min", "round", "timedelta"
@@ -88,11 +89,19 @@ def _uses_of(place: Place) -> Uses:
     path = flow.in_function(whole_path)
     call, loop = path[0], flow.loop_of(path)
     later = [node for node in _own_nodes(path[-1]) if _end(node) >= _end(call)]
-    spell_out = _speller(call, later)
+    spell_out, sources = _speller(call, later), set[str]()
+
+    def may_follow(node: ast.AST) -> bool:
+        return any(each is call or flow.name_of(each) in sources for each in ast.walk(node))
+
+    for target, value in sorted(_assignments(later), key=lambda pair: _end(pair[1])):
+        sources |= {flow.name_of(target)} if may_follow(value) else set()
 
     def from_reading(nodes: list[Any], after: ast.AST | None = None) -> list[ast.expr]:
         """Leave out what holds a later reading too, since that one decides."""
-        trees = (spell_out(node, (_end(after)[0] + 1, 0) if after else _end(node)) for node in nodes)
+        trees = (
+            spell_out(node, (_end(after)[0] + 1, 0) if after else _end(node)) for node in filter(may_follow, nodes)
+        )
         return [tree for tree in trees if _holds(tree, _NOW) and not any(map(reads_clock, ast.walk(tree)))]
 
     def reads_clock(node: ast.AST) -> bool:
@@ -134,20 +143,20 @@ def _speller(call: ast.AST, later: list[ast.AST]) -> Callable[[Any, tuple[int, i
         (_end(values.get(node, node)), ast.unparse(node), values.get(node, _UNKNOWN)) for node in {*values, *stores}
     ]
 
-    def spell_out(node: Any, place: tuple[int, int]) -> Any:
+    def spell_out(node: Any, place: tuple[int, int], depth: int = 0) -> Any:
         if node is call or node is _UNKNOWN:
             return _NOW if node is call else node
         if isinstance(node, list):
-            return [spell_out(each, place) for each in node]
+            return [spell_out(each, place, depth) for each in node]
         if not isinstance(node, ast.AST):
             return node
         name = isinstance(node, ast.Name | ast.Attribute) and ast.unparse(node)
         if earlier := [(at, value) for at, target, value in sets if target == name and at < place]:
             at, value = max(earlier, key=operator.itemgetter(0))
-            return spell_out(value, at)
+            return spell_out(value, at, depth + 1) if depth < _DEEPEST else _UNKNOWN
         if isinstance(node, ast.NamedExpr):
-            return spell_out(node.value, _end(node.value))
-        return type(node)(**{field: spell_out(value, place) for field, value in ast.iter_fields(node)})
+            return spell_out(node.value, _end(node.value), depth)
+        return type(node)(**{field: spell_out(value, place, depth) for field, value in ast.iter_fields(node)})
 
     return spell_out
 

@@ -367,7 +367,8 @@ def hold_processes(gateway: Gateway, connections: Any) -> None:
         objects, since = list(object_list), monotonic()
         ready = wait(objects, timeout)
         while not ready and objects and timeout and (where := place()) and not are_green():
-            jobs = [child for child in sys.modules["multiprocessing.process"]._children if child.sentinel in objects]
+            children = sys.modules["multiprocessing.process"]._children.copy()
+            jobs = [child for child in children if child.sentinel in objects]
             setter, subject = gateway.steps.strands.current(), None if jobs else objects[0]
             timer = Timer(gateway, timeout, since, setter, jobs or None, where, subject, through_stalls=False)
             if not (owed := _settle(gateway, timer)):
@@ -403,7 +404,8 @@ class Alarm:
                 stalled = Question(gateway, (monotonic() - began) * is_in_doubt(gateway, self.seconds), calls).wait()
                 self._paused += min(monotonic() - began, stalled + slot_waits.lost(calls, began))
                 self._due = max(self._due, self._since + self.seconds + self._paused)
-                _signal.setitimer(_signal.ITIMER_REAL, max(_MOMENT, self._due - monotonic()))
+                if self.is_set:  # Another thread may have cleared it.
+                    _signal.setitimer(_signal.ITIMER_REAL, max(_MOMENT, self._due - monotonic()))
         finally:
             _set_handler(_signal.SIGALRM, _signal.SIG_DFL)
 

@@ -6,6 +6,7 @@ Otherwise a replayed call, which takes no time, would beat a timeout that it had
 from __future__ import annotations
 
 import sys
+from _weakref import ref
 from contextvars import copy_context
 from functools import partial
 from time import monotonic
@@ -41,7 +42,7 @@ def install(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any) -
     def _(chain: Any, source: Any, destination: Any) -> None:
         chain(source, destination)
         if asyncio.isfuture(destination):
-            setattr(destination, awaited.SOURCE, source)
+            setattr(destination, awaited.SOURCE, ref(source))
 
 
 def install_on_uvloop(steps: Steps, gateway: stalls.Gateway, waits: Waits, kind_of_loop: Any) -> None:
@@ -89,7 +90,7 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
             return job
         wait = scope.number, strand.name, "job", strand.next("job", scope.number)
         ticks, given = steps.order.wake_timer(wait, strand, 0, True, is_new=True), loop.create_future()
-        setattr(given, awaited.SOURCE, job)
+        setattr(given, awaited.SOURCE, ref(job))
         give = partial(asyncio.futures._copy_future_state, job, given)
         job.add_done_callback(lambda _: in_turn(steps, loop, ticks, given.done, give))
         given.add_done_callback(lambda _: given.cancelled() and job.cancel())
