@@ -80,6 +80,7 @@ UNCHANGED = {
     "the same on that thread": 'on_a_thread(lambda: (sh("echo 3 > n"), read("n"))).join()',
     "a listing on a thread": 'Path("one/new").touch(), on_a_thread(libc.opendir, b"one").join()',
     "an import on a thread": 'sys.path.insert(0, "one"), on_a_thread(__import__, "wave").join(), sh("touch one/new")',
+    "its own input, by name": '[libc.open(path, 0) for path in (b"/dev/stdin", b"/dev/fd/0")]',
     "a file that the script has moved": 'sh("true"), os.rename("two", "new"), read("new/n")',
 }
 
