@@ -14,5 +14,6 @@ so this weakens nothing. A gateway that reads another's change also believes it 
 With 36 gateways and commits of 0.5 s, 86da5a3f had fallen from 97 calls a second to 17, with 18 false deposals, by its finder's count.
 With the rule, one run on a busy machine fell from 101 to between 58 and 77, with none.
 With commits of 0.1 s they made 84 calls a second of the 117 that the quota allows, where they had made about half.
+With streams and a team's budget, on a busy machine, they fell from about 55 calls a second to between 19 and 33, with no deposal, park or failure, and at most 434 connections.
 
 Gateways whose own cores are full were another suspect in [the collapse on many machines](proof-on-many-machines.md). This rule does not touch that.

@@ -70,3 +70,9 @@ None of this was tested by changing it.
   asked for log that had been removed, and was a standby again after 6.5 minutes.
 
 First bound each gateway's live runs by how late its loop is, and keep a late gateway from judging others silent. Then rehearse overload on one machine, with the gateways pinned to too few cores.
+
+## That rehearsal
+
+After [the rule on locks](locks-and-commits.md), nine gateways shared one full core, and sent all streams for six runners and about 240 live runs. The primary's zone was killed, and came back 50 s later.
+Runs went on finishing, at 0.2 to 2.3 a second, and only the dead gateways were deposed. So the collapse did not repeat, and nothing was changed.
+That does not show it mended: the runners' capacity bounded the live runs here, at a hundredth of the number above.
