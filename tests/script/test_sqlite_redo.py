@@ -132,6 +132,14 @@ pause(), crash(), print(row)
 db.create_function("see", 1, (seen := []).append), db.execute("create temp table few (n)")
 db.execute("insert into few values (see(1))"), db.commit(), pause(), crash(), print(seen)
 """,
+    "a subclass that is made directly, or by `connect`": """
+class Jobs(sqlite3.Connection):
+    def __init__(self, *_, **__):
+        super().__init__("jobs.db"), self.executescript("update jobs set done = done + 1")
+Jobs(), sqlite3.connect("jobs.db", factory=Jobs), pause(), crash()
+""",
+    "a commit to two files before any new call": make("attach 'more.db' as more", "create table more.log (n)")
+    + f"pause(), crash()\n{make('insert into log values (1)')}",
     "rows before a duplicate": """
 db.execute("create temp table few (n unique)")
 try:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sqlite3
+from contextlib import nullcontext
 from time import monotonic
 
 from lookahead.process import origin
@@ -12,18 +13,24 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+    from lookahead.script.files.databases.statements import Statements
     from lookahead.script.files.recorder import Recorder
 
 _KIND_OF_ERROR = 0xFF
 _SHORTEST_WAIT = 0.1  # A refusal that comes sooner did not wait for the lock.
 
 
-def outwait(recorder: Recorder, act: Callable[[], object], prepare_again: Callable[[], bool] = lambda: True) -> None:
+def outwait(
+    statements: Statements, act: Callable[[], object], prepare_again: Callable[[], bool] = lambda: True
+) -> None:
     """Run a statement, and again whenever it has timed out during a stall. `prepare_again` tells whether it may be."""
+    recorder = statements.database.recorder
     while True:
         began = monotonic()
         try:
-            act()
+            # A commit to several files makes a journal with a new name, which the fence would take for a stray file.
+            with recorder.parts.fence.permit if statements.attached else nullcontext():
+                act()
             return
         except sqlite3.OperationalError as error:
             is_busy = getattr(error, "sqlite_errorcode", 0) & _KIND_OF_ERROR == sqlite3.SQLITE_BUSY
