@@ -52,6 +52,8 @@ def assert_parks_until_settled(run, words):
         ("psycopg", ["create table kept as table stock"], UPDATE, "may have changed"),
         ("psycopg", ["prepare p as insert into t select n from stock", "execute p"], UPDATE, "may have changed"),
         ("psycopg", ["insert into t select count(*) from stock"], "truncate {}.stock", "may have changed"),
+        ("psycopg", ["create view v as select n from stock", "insert into t table v"], UPDATE, "may have changed"),
+        ("psycopg", [STAMPED[0], "insert into stamped (n) values (1)"], "", "use the time"),
         ("pymysql", ["insert into t (n) select n from stock"], UPDATE, "may have changed"),
         ("psycopg", ["update stock set n = 0 where id = 1"], UPDATE, "would overwrite"),
         ("psycopg2", ["update stock set n = 0 where id = 2"], UPDATE, ""),
@@ -92,6 +94,25 @@ def test_an_operator_can_stand_in_for_a_statement_that_now_raises(trial):  # noq
 @pytest.mark.parametrize("driver", ["psycopg", "pymysql"])
 def test_a_row_does_not_get_a_later_time_unasked(trial, driver):  # noqa: F811
     assert_parks_until_settled(crashed(trial, driver, STAMPED, ["insert into stamped (n) values (2)"]), "use the time")
+
+
+def test_a_function_that_builds_its_query_may_have_read_anything(trial):  # noqa: F811
+    body = "declare n int; begin execute 'select sum(n) from stock' into n; return n; end"
+    before = [*STOCK, f"create function total() returns int stable language plpgsql as $$ {body} $$"]
+    assert_parks_until_settled(
+        crashed(trial, "psycopg", before, ["insert into t values (total())"]), "may have changed"
+    )
+
+
+def test_a_sweep_does_not_go_by_a_time_after_the_scripts_own_commits(trial):  # noqa: F811
+    source = f"""
+    (other := connect()).execute({STAMPED[0]!r}), other.commit(), (db := connect()).execute("select 1")
+    other.execute({STAMPED[1]!r}), other.commit(), stop()
+    db.execute("update t set n = extract(year from now()) where n = 0")
+    db.execute("delete from stamped where at < now()"), db.commit()
+    """
+    (run := trial("psycopg", source)).crash()
+    assert "`delete from stamped where at <` goes by that time" in run.parks()
 
 
 def test_an_update_does_not_reach_a_default(trial):  # noqa: F811

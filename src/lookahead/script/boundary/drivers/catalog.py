@@ -17,19 +17,20 @@ from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES
 
 # Each row is a name, when it counts, and code. It counts if it is called, named, written, filled with new rows, or
 # changed in its old ones.
-# The server lets a function that is not volatile make no SET and no write, so it may build SQL.
+# The server lets a function that is not volatile make no SET and no write, so it may build SQL, and read `ANY_TABLE`.
 # In place of code, "?" may do anything, and "!" does something that a rollback does not undo. A "table" has no code.
 QUERIES = {
     POSTGRES: [
         """
         select proname::text, 'called', case
             when nspname = 'pg_catalog' then '!' when lanname not in ('sql', 'plpgsql') then '?'
-            when provolatile <> 'v' and prosrc <> '' then replace(lower(prosrc), 'execute ', '')
+            when provolatile <> 'v' and prosrc <> '' then replace(lower(prosrc), 'execute ', 'from _ ')
             when prosrc = '' then pg_catalog.pg_get_functiondef(p.oid) else prosrc end
         from pg_catalog.pg_proc p join pg_catalog.pg_namespace n on n.oid = pronamespace
             join pg_catalog.pg_language l on l.oid = prolang
         where nspname <> 'information_schema' and (lanname not in ('c', 'internal') or prorettype <> 'trigger'::regtype)
             and (provolatile = 'v' or (nspname <> 'pg_catalog' and lanname in ('sql', 'plpgsql')))
+        union all select proname::text, 'called', 'search_path' from pg_catalog.pg_proc where proconfig is not null
         union all select relname::text, 'named', pg_catalog.pg_get_ruledef(r.oid)
         from pg_catalog.pg_rewrite r join pg_catalog.pg_class c on c.oid = ev_class
             join pg_catalog.pg_namespace n on n.oid = relnamespace
@@ -73,6 +74,7 @@ QUERIES = {
         "select routine_name, 'called', routine_definition from information_schema.routines",
     ],
 }
+ANY_TABLE = "_"
 _UNDONE_BY_ROLLBACK = re.compile(
     r"random\w*|gen_random_\w+|gen_salt|pgp_\w+|uuid_generate_\w+|uuidv\d|clock_timestamp|timeofday|(next|curr|last)val"
     r"|pg_sleep\w*|pg_notify|pg_(try_)?advisory_\w+|set_config|setseed|pg_\w+_size|lo_(?!export)\w+|lo(read|write)"
@@ -102,6 +104,7 @@ _CLOCKS = re.compile(
     r"\b(now|\w+_timestamp|timeofday|sysdate|curdate|curtime) ?\( ?\d? ?\)|\bage ?\("
     r"|\b((current|utc)_(timestamp|date|time)|localtime(stamp)?)\b"
 )
+_COMPARES_CLOCK = re.compile(rf"(^select|\b(where|having|join|when|if))\b[^;]*?({_CLOCKS.pattern})")
 _MOMENTS = re.compile(r"(?i)'(now|today|tomorrow|yesterday)'")  # PostgreSQL reads the clock for these.
 _STORES = re.compile(
     r"\b(insert|(?<!for )(?<!no key )update|delete|merge|truncate|copy|load|create|alter|drop|refresh|set_config"
@@ -109,6 +112,7 @@ _STORES = re.compile(
 )
 _CLAIMS = re.compile(r"\bfor update\b.*\breturning\b")
 _FILLING, _CHANGING = ("insert", "replace", "load", "copy", "default"), ("update", "delete", "truncate", "replace")
+_CREATED = {"table": "filled", "view": "named", "domain": "named", "function": "called", "procedure": "called"}
 _MOST_REACHED = 1024
 _BLOCK = re.compile(r"do( language plpgsql)? ''( language plpgsql)?")
 _DEFINES = re.compile(r"create (or replace )?((\w+ )?table(?!.*\bas\b)|view|trigger|rule|domain|policy)\b|grant|revoke")
@@ -129,6 +133,7 @@ class Use(NamedTuple):
     draws: bool = False  # From a sequence.
     stores: bool = False  # What it reads may end up in a table or a setting.
     uses_clock: bool = False
+    compares_clock: bool = False  # It chooses rows by the time, or shows it.
     claims: bool = False  # It locks the rows that it selects, and shows which it has changed.
 
 
@@ -176,7 +181,8 @@ def _mentions(words: str, is_run: bool = True) -> Use:
         overwrites=frozenset(map("".join, _OVERWRITTEN.findall(words))),
         looks_back=frozenset(found[0] for found in statements.LOOKS_BACK.finditer(words)),
         stores=bool(_STORES.search(words)),
-        uses_clock=bool(_CLOCKS.search(words)),
+        uses_clock=(uses_clock := bool(_CLOCKS.search(words))),
+        compares_clock=uses_clock and bool(_COMPARES_CLOCK.search(words)),
         claims=bool(_CLAIMS.search(words)),
     )
 
@@ -218,6 +224,16 @@ class Catalog:
             self._code[found[1], "named"].append(found[2])
             self._reached.clear()
 
+    def add_undone(self, text: str) -> None:
+        """Follow what this statement had created, which the server has since rolled back."""
+        for part in map(str.strip, statements.bare(text, self._dialect).split(";")):
+            if found := re.match(rf"create (?:\w+ )*?trigger .*? on {_TABLE}.* execute \w+ (.*)", part):
+                self._code[found[1], "written"].append(found[2])
+            elif found := re.match(rf"create (?:\w+ )*?({'|'.join(_CREATED)}) {_TABLE}(.+)", part):
+                bodies = statements.strings_of(text) if _CREATED[found[1]] == "called" else []
+                self._code[found[2], _CREATED[found[1]]] += [found[3], *(one or f"from {ANY_TABLE}" for one in bodies)]
+        self._reached.clear()
+
     def _follow(self, use: Use) -> Use:
         found, seen = [use], set[tuple[str, str]]()
         for one in found:
@@ -235,4 +251,4 @@ class Catalog:
         return self.tables_among(self.reach(use).names)
 
     def tables_among(self, names: frozenset[str]) -> frozenset[str]:
-        return frozenset(name for name in names if (name, "table") in self._code)
+        return frozenset(name for name in names if name == ANY_TABLE or (name, "table") in self._code)

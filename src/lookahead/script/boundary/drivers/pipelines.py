@@ -18,6 +18,7 @@ from lookahead.script.boundary.drivers.statements import Statement
 if TYPE_CHECKING:
     from lookahead.script.boundary.drivers.cursors import Cursors
 
+_SYNC = "a sync of a pipeline"
 _ON_ROWS = re.compile(r"\(* ?(select|insert|update|delete|merge|with|values)\b")
 
 
@@ -82,6 +83,9 @@ class Session(libpq.Session):
 
 def adapt(port: Port, psycopg: Any, session_of: Hook, cursors: Cursors) -> None:
     kind, enqueue_sync = psycopg.Pipeline, psycopg.Pipeline._enqueue_sync
+    record = port.steps.root.earlier
+    recorded = {one.step.shown.partition(",")[0] for one in record.left()} if record else set()
+    is_old = "a pipeline of psycopg" in recorded and f"psycopg: {_SYNC}" not in recorded  # It left them to the fence.
 
     def _enqueue_sync(pipeline: Any) -> None:
         session_of(pipeline._conn).is_unsynced = False
@@ -90,10 +94,12 @@ def adapt(port: Port, psycopg: Any, session_of: Hook, cursors: Cursors) -> None:
     def step(deeper: int, real: Hook, pipeline: Any, *failure: Any) -> Any:
         session, level = session_of(pipeline._conn), pipeline.level
         with session.rest_unrecorded if level + deeper == 0 else ExitStack():
+            if is_old and not session.is_unrecorded:
+                session.rest_unrecorded.enter_context(session.plainly("a pipeline"))
             if session.is_unrecorded:
                 return real(pipeline, *failure)
             statement = statements.COMMIT if level else statements.LOCAL
-            outcome = cursors.collect(session, statement, "a sync of a pipeline", partial(real, pipeline, *failure))
+            outcome = cursors.collect(session, statement, _SYNC, partial(real, pipeline, *failure))
             if outcome.is_replayed:
                 pipeline.level = level + (min(deeper, 0) if outcome.error else deeper)
             outcome.get()

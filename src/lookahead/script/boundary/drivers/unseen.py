@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from lookahead.record import facts
 from lookahead.script.boundary.drivers import row_versions
+from lookahead.script.boundary.drivers.catalog import ANY_TABLE
 from lookahead.script.boundary.drivers.row_versions import Mark, NewRows, Rows
 
 if TYPE_CHECKING:
@@ -59,7 +60,7 @@ class Proof:
             with suppress(Exception):
                 if self._mark and len(self._unchanged) == 1:
                     row_versions.await_counts(self._rows, self._mark)
-                if self._mark:
+                if self._mark and ANY_TABLE not in tables:
                     self._unchanged[tables] = row_versions.are_unchanged(self._rows, self._mark, tables, self._names)
         return self._unchanged.get(tables, True)
 
