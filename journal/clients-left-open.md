@@ -10,4 +10,3 @@
 | An aiohttp upload whose generator raised | Drawing the generator on replay, up to the size at which it had raised | It resumed such runs. But if the generator no longer raised, the settlement led to another park, whose cause was not found. |
 | A join under an advisory lock | Asking the catalog whether the other names are plain tables, and reading again | The read could wait on another session's lock in a run with no crash, to spare a park that can be settled. |
 | A job's closing call after Ctrl-C | Nothing built: offering a settlement when replay diverges at such a call | Any other divergence there would get the same offer, which repeats a side effect. |
-| A psycopg pipeline | Nothing built: denying that libpq has pipelines, so that LangGraph uses transactions | The script could tell, and one that asks for a pipeline would fail. |

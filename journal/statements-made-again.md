@@ -1,10 +1,34 @@
 # Statements that a resume makes again
 
-These designs for the open bugs in `tests/reproductions` come from reading. None has been built or tried.
+A crash rolls back an open transaction and ends a connection's temporary tables, so a resume makes those statements again. It always
+compared what the script had been shown. What a statement read or stored unseen was judged by its words, which missed a `do` block,
+a default, a view, and every commit by another program.
 
-| Case | Design |
+The rule is now that such a statement is made again only if the database shows that it has the same rows to work on, and it reaches no clock.
+Otherwise the run parks, and `settle --not-done` goes on. Chance needs no rule: a random value that the script saw is compared, and one that it
+did not see is as good as any other.
+
+| Case | What proves it |
 |---|---|
-| SQLite's temporary tables | Note a digest of their rows as a writing transaction ends, and compare it after the redo. With no digest, park if the statement read a file or a clock. |
-| `autocommit=False` | A transaction is always open, so `recall` seems to void every recorded commit. That may repeat writes. A script with no `COMMIT` should join the open transaction. |
-| The last row id after `executemany` or a script | Note `last_insert_rowid()` itself, since the cursor's is stale. |
-| PostgreSQL and MySQL | Block a redo that reaches any table but its target, going by the catalog, if a side effect followed. Give `catalog.Use` a flag for looking back, with columns' defaults. |
+| SQLite's temporary tables | A program, by `explain`, that reads no file and calls no function. Otherwise a digest of their rows that the live run noted. |
+| SQLite's open transaction, and reads that were not saved | The stamps of the files, which the script's own commits and closes keep up to date. The clock is set back. |
+| A copy or a cursor in PostgreSQL | No row in its tables is newer than a snapshot that the live run noted, and their counts of deletions are the same. |
+| An update or a deletion in PostgreSQL | The rows that are newer than that snapshot are all still there after it has been made again. |
+| MySQL | Nothing, so a copy always parks. An update parks if the script has since acted through anything else. |
+
+| Option | Outcome |
+|---|---|
+| Park at every reopened cursor or update | Not built. Loops over a cursor, and workers on one shared table, resume rightly today. |
+| Ask whether the server has committed anything at all | Not built. A busy server always has, and so does an idle one that analyzes a table. |
+| Count or digest the tables in the live run | Not built. It scans them inside the script's transaction, where an error or a lock would change a run that never crashes. |
+| Trust the count of deletions at once | A session reports it up to 10 s late. The resume now waits for that, if any session has worked since the snapshot. |
+
+Two gaps remain. A session that goes straight from a deletion into a long transaction does not report it, and PostgreSQL has no other trace of a deleted row.
+MySQL shows no row versions, so another program's commit after the crash counts as having come before a redone update.
+
+## Parks
+
+| Scripts | Before | After |
+|---|---|---|
+| The 47 in `benchmarks/resume` that use a database, Redis, mail or `logging`, killed locally | 13 | 13, the same ones |
+| 21 short scripts for PostgreSQL, MariaDB and Redis, killed at every model call | 3 | 4: an open transaction had filled a column's `default now()` |
