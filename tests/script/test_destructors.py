@@ -2,7 +2,6 @@
 
 import bz2
 import os
-import resource
 
 import pytest
 
@@ -117,7 +116,6 @@ def test_a_finished_run_does_not_empty_such_a_file(attempts, tmp_path):
     assert (attempts.cwd / "out").read_text() == written != ""
 
 
-@pytest.mark.xfail(not hasattr(resource, "prlimit"), reason="settle needs it, and older builds by conda lack it")
 def test_one_that_ends_a_child_does_not_make_a_failure_final(attempts):
     server = "class Server:\n    def __del__(self): self.child.kill(), self.child.wait()\n"
     attempts.write(f"{server}{IDLE}(server := Server()).child = child\nopen('config').close()\nprint('done')")
@@ -203,3 +201,11 @@ def test_one_runs_just_where_python_runs_it(scripts, holder):
             {holder}
         """)
     )
+
+
+@pytest.mark.xfail(not hasattr(os, "O_TMPFILE"), strict=True, reason="older builds by conda lack such names")
+def test_a_run_that_appended_outside_its_folder_is_verified(attempts, tmp_path):
+    (path := tmp_path / "outside").write_text("old")
+    attempts.write(f"os.system('true'), tool(note)(1), open({str(path)!r}, 'a').write('row')")
+    attempts.finish()
+    assert attempts.cli("verify", "r").code == 0

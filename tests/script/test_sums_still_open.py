@@ -18,3 +18,10 @@ def test_other_text_in_an_open_file_parks(attempts, env, name):  # noqa: F811
     attempts.write(f"{PRELUDE}out = open('out', 'a')\n{UNHEARD[name]}{END}")
     crash(attempts, env | {"TEXT": "one"})
     assert attempts.run(env=env | {"TEXT": "two"}).code == 75 and attempts.notes() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the main thread's account begins only at its next call")
+def test_other_text_just_after_a_librarys_first_task_parks(attempts, env):  # noqa: F811
+    attempts.write(f"{PRELUDE}import anyio\nanyio.run(anyio.sleep, 0), print({TEXT}, flush=True){END}")
+    crash(attempts, env | {"TEXT": "one"})
+    assert attempts.run(env=env | {"TEXT": "two"}).code == 75

@@ -18,6 +18,7 @@ from lookahead.purity.unmarked import inputs_of
 from lookahead.script.adoption import Adoption
 from lookahead.shadow.processes import addresses, links, seal
 
+HAS_TRAPS = sys.version_info < (3, 12)  # Later versions cannot tell a use of an address, and save only what has none.
 PRELUDE = """
 import builtins, codecs, collections, dataclasses, difflib, functools, hashlib, io, json, math, os, random, re
 import statistics, string, textwrap, time, typing
@@ -155,7 +156,7 @@ REFUSED = {
     "'{0.__globals__[SEEN]}'.format(helper)": "reads attributes",
     "'{0:{1.gi_frame.f_lineno}}'.format(1, (c for c in t))": "reads attributes",
     "('{0.__glo' + t[:0] + 'bals__[SEEN]}').format(helper)": "not a constant",
-    "('{0.__globals__[SEEN]}' if t else '').format(helper)": "not a constant",
+    "('{0.__globals__[SEEN]}' if t else '').format(helper)": "not a constant" if HAS_TRAPS else "reads attributes",
     "str.format('{0.__globals__[SEEN]}', helper)": "not a constant",
     "F = str.format\ndef work(t): return F('{0.__globals__[SEEN]}', helper)": "not a constant",
     "F = '{0.__globals__[SEEN]}'.format\ndef work(t): return F(helper)": "can reach",
@@ -293,6 +294,7 @@ print("done")
 """
 
 
+@pytest.mark.skipif(not HAS_TRAPS, reason="it tests the traps of Python 3.11")
 def test_a_resume_takes_what_was_adopted_from_the_record(scripts):
     path = scripts.write(SCRIPT + "print(stubs.handler and len(stubs.handler.__self__._passed), file=sys.stderr)\n")
     first = scripts.ahead(path, "wait", options=["--run-id", "r"], env={"CRASH": "1"}, timeout=280)
@@ -314,6 +316,7 @@ def test_a_resume_takes_what_was_adopted_from_the_record(scripts):
         ("hash(AGENT.note)", False),
     ],
 )
+@pytest.mark.skipif(not HAS_TRAPS, reason="it tests the traps of Python 3.11")
 def test_a_value_is_saved_for_a_resume_only_if_it_used_no_address(tmp_path, monkeypatch, expression, is_lasting):
     module = types.ModuleType("users_script")
     module.__file__ = str(tmp_path / "users_script.py")

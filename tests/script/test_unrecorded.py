@@ -1,6 +1,7 @@
 """A body that sends by a way that is not recorded cannot run again, and one that reads such an input may differ."""
 
 import socket
+import sys
 import threading
 
 import pytest
@@ -161,6 +162,7 @@ def test_addresses_and_rotated_secrets_are_no_difference(attempts):
     assert attempts.finish(env={"SOME_KEY": "the new one"}) == "3\n"
 
 
+@pytest.mark.xfail((3, 12) <= sys.version_info < (3, 12, 3), strict=True, reason="its limit on C frames is low")
 def test_tools_may_recurse_as_deeply_as_under_plain_python(scripts):
     source = """
         import sys

@@ -38,6 +38,12 @@ def nested_ids(task: Task) -> list[int]:
     return [*map(int, _read(task, "status").partition(b"\nNSpid:")[2].partition(b"\n")[0].split())]
 
 
+def lock_limit(task: Task) -> int:
+    """Its limit on file locks, by which a run knows its commands, or 0 if it has none."""
+    limit = b"".join(_read(task, "limits").partition(b"Max file locks")[2].split()[:1])
+    return int(limit) if limit.isdigit() else 0
+
+
 def ancestors(pid: int, table: str = "") -> list[int]:
     """Its parent first. `table` leads from our /proc to that of another namespace."""
     found = []

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import _pickle  # The `pickle` module adds nothing that is needed here, and takes several milliseconds to import.
 import io
+import sys
 from functools import partial
 from types import FunctionType, TracebackType
 
@@ -168,6 +169,8 @@ class _Pickler(_pickle.Pickler):
             raise Unsaveable(f"kept an object of {module}")
         if not is_named and (module in _CARRY_HEADERS or module.partition(".")[0] in _CARRY_HEADERS):
             raise Unsaveable(f"kept a {module}.{kind.__name__}, which may hold credentials")
+        if module == "itertools" and not is_named and sys.version_info >= (3, 12):  # To pickle one gives a warning.
+            raise Unsaveable(f"kept an iterator of {module}")
         if not is_named and _has_hooks(kind):
             raise Unsaveable(f"kept a {kind.__name__}, which cannot be saved without running the script's own code")
         return NotImplemented

@@ -63,4 +63,4 @@ class PackageData:
         if (size := base.__len__(value)) > _MOST_ITEMS or not depth:
             return size
         items = [*dict.keys(value), *dict.values(value)] if base is dict else list(base.__iter__(value))
-        return [self._shape(item, depth - 1) for item in items]
+        return [shape for item in items if (shape := self._shape(item, depth - 1)) is not None]

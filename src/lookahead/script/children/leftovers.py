@@ -41,9 +41,7 @@ def _mark_of(run: bytes) -> int:
 
 
 def is_marked(pid: int, run: bytes) -> bool:
-    import resource
-
-    return resource.prlimit(pid, _RLIMIT_LOCKS)[0] == _mark_of(run)
+    return proc.lock_limit(pid) == _mark_of(run)
 
 
 class Leftovers:
@@ -142,12 +140,10 @@ class Leftovers:
     def _orphans(self, pids: object) -> list[int]:
         if sys.platform != "linux":
             return []
-        import resource
-
         found, ours = [], posix.getpid()
         for pid in pids:  # type: ignore[attr-defined]
             with suppress(OSError):
-                if pid != ours and resource.prlimit(pid, _RLIMIT_LOCKS)[0] == self._mark and _is_orphan(pid, ours):
+                if pid != ours and proc.lock_limit(pid) == self._mark and _is_orphan(pid, ours):
                     found.append(pid)
         return found
 

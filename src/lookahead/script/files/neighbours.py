@@ -12,22 +12,18 @@ from lookahead.core.settings import state_folder
 from lookahead.process import proc
 from lookahead.script.files import raw
 
-_RLIMIT_LOCKS = 10
-
 Neighbour = tuple[int, int, float]  # Its process id, its time of birth, and for how long it had run.
 
 
 def in_folder(root: str) -> list[Neighbour]:
     """List the other programs whose working folder is in `root`, less those that have started the run."""
-    import resource
-
     ours, found = posix.getpid(), []
     family = {ours, *proc.ancestors(ours)}
     for pid in proc.pids() if sys.platform == "linux" else ():
         with suppress(OSError):
             if pid in family or not (posix.readlink(f"/proc/{pid}/cwd") + "/").startswith(root):
                 continue
-            is_runs = resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> 40 == 1 or _is_helper(pid, ours)
+            is_runs = proc.lock_limit(pid) >> 40 == 1 or _is_helper(pid, ours)
             if not (is_runs or ours in proc.ancestors(pid) or _reads_our_output(pid)):
                 found.append(_state(pid))
     return found
@@ -64,12 +60,10 @@ def _reads_our_output(pid: int) -> bool:
 
 def being_written() -> set[str]:
     """The files that other processes have open for writing, as `tee` has. A run's commands are known by a limit."""
-    import resource
-
     paths = set()
     for pid in set(proc.pids()) - {posix.getpid()} if sys.platform == "linux" else ():
         with suppress(OSError):
-            if resource.prlimit(pid, _RLIMIT_LOCKS)[0] >> 40 != 1:
+            if proc.lock_limit(pid) >> 40 != 1:
                 for link in (f"/proc/{pid}/fd/{fd}" for fd in posix.listdir(f"/proc/{pid}/fd")):
                     with suppress(OSError):
                         if posix.lstat(link).st_mode & stat.S_IWUSR:
