@@ -13,6 +13,22 @@ import pytest
 
 BY_CHANCE = set()
 FIXED = {
+    "claim_by_another_worker_taken_for_own",
+    "clean_up_takes_back_a_workers_line",
+    "emptied_spool_gets_old_lines_back_beside_threads",
+    "lock_file_freed_by_ctrl_c_loses_others_update",
+    "replay_remakes_shared_temp_file_without_its_lock",
+    "retry_answers_with_another_accounts_result",
+    "retry_drops_equal_effect_of_later_item",
+    "retry_gives_new_items_old_ids",
+    "retry_ignores_commands_folder_and_variables",
+    "retry_repeats_files_named_by_tempfile",
+    "retry_reuses_answers_about_files_it_has_rewritten",
+    "sqlite_failed_script_loses_its_pragmas",
+    "sqlite_waiting_insert_taken_for_committed",
+    "threads_clean_up_at_ctrl_c_stays_unnoticed",
+    "truncate_of_appended_file_is_lost_on_resume",
+    "workers_finally_after_exception_is_not_taken_back",
     "handled_signal_voids_finished_commands",
     "upgrade_loses_lines_of_pools_commands",
     "busy_thread_outlasts_tracer",

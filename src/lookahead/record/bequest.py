@@ -260,7 +260,8 @@ class _Earlier:
                     return
             elif not self._was_made(choice):
                 return
-        item = Item(EFFECT, step.name, step.asked, step.shown, None)
+        context = next(iter(self.inputs.get(facts.CONTEXT.of(step.number), ())), None)
+        item = Item(EFFECT, step.name, step.asked, step.shown, None, False, context)
         if step.kind == trail.TOOL and step.write:
             if not any(choice.what == inheritance.TAKEN for choice in choices) and step.write not in self._only_held:
                 prefix = inheritance.call_prefix(self.start.seed, self.heading.earlier)

@@ -100,6 +100,10 @@ SQL_ROWS = Family("sql rows ")  # Of a database: a digest of its rows.
 SQL_UNSAVED = Family("sql unsaved ")
 PARTLY_COMMITTED = Family("partly committed ")  # Of a transaction: True, if a stop has committed its earlier changes.
 
+# Files.
+SHORTENED = Family("shortened ")  # Of a handle that appends: True, if its file was shortened where no mark can say so.
+THREAD_CLEANED_UP = Fact("thread cleaned up")  # An attempt in which a thread changed files as a fatal error passed it.
+
 # Records of earlier releases.
 UNPROVED = Family("unproved ")  # Of a file: True, if an operator has let replay go on without proof about it.
 
@@ -107,6 +111,7 @@ UNPROVED = Family("unproved ")  # Of a file: True, if an operator has let replay
 RETRY_HEADING = Fact("retry heading")  # The fields of a `Heading`.
 RETRY_ITEM = Fact("retry item")  # The fields of an `Item`.
 RETRY_CHOICE = Fact("retry choice")  # The fields of a `Choice`.
+CONTEXT = Family("context ")  # Of a step: a digest of what its own leaves out, such as its account or its variables.
 
 
 class Facts:

@@ -46,6 +46,7 @@ class Item(NamedTuple):
     shown: str
     outcome: Any  # None if it cannot be replayed.
     is_excused: bool = False  # Only an equal side effect parks for it, since a step was settled in its place.
+    context: str | None = None  # As in `facts.CONTEXT`. Earlier releases noted none.
 
 
 class Choice(NamedTuple):

@@ -1,6 +1,7 @@
 """Decides, for each step of a retry, whether it takes the earlier run's outcome, is made afresh, or parks the run.
 
-The two runs agree until the retry makes a call for which it has inherited nothing, or passes over a side effect.
+The two runs agree until the retry makes a call for which it has inherited nothing, passes over a side effect, or sees
+what the earlier run did to a file, after which it may be skipping finished work.
 Until then lookups and side effects are replayed. Afterwards lookups are asked afresh, and a side effect parks the run
 if any of the earlier run's is still unaccounted for. Marked model calls need no choice: their results are in the
 run's record, where the gateway finds them. Only a retry loads this module.
@@ -19,20 +20,27 @@ from lookahead.core.messages import Failure, Head, Part
 from lookahead.process import origin, proc
 from lookahead.record import facts, inheritance, trail, values
 from lookahead.record.inheritance import CALL, EFFECT, HELD, LOOKUP, MODEL, NEW, TAKEN, Choice, Heading, Item
+from lookahead.record.notes import OPERATION, PATH
 from lookahead.record.trail import End, Leg, Step
+from lookahead.script import inputs
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
+from lookahead.script.ordering import named_files
 from lookahead.script.replay.steps import Visit
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from collections.abc import Iterator
     from typing import Any, TypeVar
 
+    from lookahead.core.messages import Request
+    from lookahead.record.notes import Key
     from lookahead.script.replay.position import Scope
     from lookahead.script.replay.steps import Steps
 
     T = TypeVar("T", Item, Step)
 
+_LISTINGS = "listdir", "scandir"
 _ALL = "To let it make such side effects without asking, use `lookahead retry --repeat-effects`"
 
 
@@ -44,6 +52,11 @@ class Heir:
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
         # Those that this retry has yet to come to. A new name beside one may be that file again, as with a time in it.
         self._awaited = {path for path in self._written if not is_within(path, self._removed)}
+        self._traces = _traces(self._awaited | (self._removed - self._written))
+        self._seen: set[str] = set()  # Those of them that it has seen. With "", what it saw cannot be unlearnt.
+        self._changed: set[bytes] = set()  # The names of the files that it has changed itself.
+        self._contexts: dict[int, str] = {}  # By step.
+        self._fresh: set[int] = set()  # The lookups that may see those files.
         self._items = [_addressed(inheritance.read_item(fields)) for fields in steps.facts.all(facts.RETRY_ITEM)]
         self._knows_files = all(item.name for item in self._items)  # Or else the earlier record may lack some.
         self._left: dict[tuple[str, str, str], list[int]] = {}  # The items that are not used up, by identity.
@@ -68,7 +81,7 @@ class Heir:
 
         It would ask lookups afresh and build prompts on that, or guess a model call in the wrong era of its server.
         """
-        return self._agrees and (self._has_eras or (self._lookups > 0 and not self._has_acted))
+        return self._agrees and (self._has_eras or (self._lookups > 0 and not (self._has_acted or self._seen)))
 
     @property
     def is_past_earlier_runs(self) -> bool:
@@ -80,11 +93,20 @@ class Heir:
         choice = self._choices.get((number, CALL))
         return self._items[choice.item].outcome[0] if choice and choice.what == TAKEN else None
 
+    def note_context(self, step: Step, context: str) -> None:
+        """A step inherits only from an item that has the same."""
+        self._contexts[step.number] = context
+
+    def before_lookup(self, step: Step, request: Request, is_loopback: bool, has_reads: bool) -> None:
+        """One that may be about a file which this retry has changed is asked afresh."""
+        if self._changed and (has_reads or (is_loopback and named_files.among(self._changed.copy(), request))):
+            self._fresh.add(step.number)
+
     def enter_tool(self, step: Step) -> str:
         """Return the random stream for a call of a side-effect tool: the earlier call's, or one that no run has had."""
         if found := self._take(step._replace(number=step.replaces or step.number), CALL, step.asked):
             return str(found[1])
-        if self._first(CALL, step.name, step.asked) >= 0:
+        if self._first(CALL, step, step.asked) >= 0:
             self._equal_calls.add(step.number)
         return inheritance.stream_of(step.write, self._heading.earlier)
 
@@ -114,7 +136,8 @@ class Heir:
     def before_crossing(self, visit: Visit, can_replay: bool) -> tuple[End, Any] | None:
         """The end and the events of the command that a crossing inherits, if it does."""
         step = visit.step
-        number = self._first(EFFECT, step.name, step.asked)
+        number = self._first(EFFECT, step, step.asked)
+        can_replay &= not self._changed  # It may read any of those.
         if can_replay and number >= 0 and (outcome := self._items[number].outcome):
             can_replay = isinstance(values.decode(outcome[0])[1], list | tuple)  # A `Popen` ends with its process id.
             can_replay &= all(_is_here(*left) for left in outcome[3:])
@@ -134,6 +157,9 @@ class Heir:
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
         """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
+        is_taken = flags & os.O_EXCL and short in self._awaited and _is_for_tempfile() and raw.status(path)
+        if is_taken and os.path.dirname(path) != sys.modules["tempfile"].tempdir:  # It would try the next name.
+            self._ask(f"{os.path.dirname(short) or '.'}/", "add a file to", can_skip=False)
         self._awaited.discard(short)
         if (self._knows_files and short not in self._written) or flags & os.O_EXCL:
             return True
@@ -170,15 +196,38 @@ class Heir:
         if is_repeat:
             self._ask(short, verb, can_skip=False)
 
-    def note_look(self, short: str) -> None:
-        """The script knows of this file, as when it skips the items that have one."""
-        self._awaited.discard(short)
+    def note_look(self, key: Key, errno: int | None, is_fresh: bool) -> None:
+        """Call for each look at a file, live or on replay. The script may skip the items that have one."""
+        short = key[PATH]
+        if not errno:
+            self._awaited.discard(short)
+        if is_fresh:
+            return
+        is_trace = short in self._traces.get(os.path.dirname(short) or ".", ())
+        if key[OPERATION] in _LISTINGS and not errno and self._traces.get(short):
+            self._see("")
+        elif is_trace and bool(errno) != (short in self._written):
+            self._see("" if key[OPERATION] == "read" else short)
+
+    def note_change(self, short: str) -> None:
+        """Call for each change, live or on replay. A script that only tested for this file has not skipped it."""
+        self._changed.add(os.fsencode(os.path.basename(short)))
+        self._traces.get(os.path.dirname(short) or ".", set()).discard(short)
+        if short in self._seen:
+            self._seen.discard(short)
+            if not self._seen:
+                inputs.draw_apart("")
+
+    def _see(self, trace: str) -> None:
+        """Its next draws must not be those of the items that it skips."""
+        if not self._seen:
+            inputs.draw_apart(self._heading.earlier)
+        self._seen.add(trace)
 
     def _before_new_name(self, recorder: Any, short: str) -> None:
         (folder, name), shape = os.path.split(short), _shape(short)
         alike = (path for path in self._awaited.copy() if path not in recorder.earlier.left and _shape(path) == shape)
-        callers = (frame.f_globals.get("__name__") for frame, _ in walk_stack(sys._getframe()))
-        if not raw.status(recorder.full(short)) and any(alike) and "tempfile" not in callers:
+        if not raw.status(recorder.full(short)) and any(alike) and not _is_for_tempfile():
             self._ask(f"{folder or '.'}/", f"add {name} to", can_skip=False)
 
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
@@ -198,19 +247,21 @@ class Heir:
         """The outcome of the next equal item, for a step that never parks."""
         with self._steps.journal.lock:
             if (choice := self._choices.get((step.number, role))) is None:
-                number = self._first(role, step.name, asked) if self._agrees else -1
-                number = self._lookup(step.name, asked) if role == LOOKUP else number
+                number = self._first(role, step, asked) if self._agrees and not self._seen else -1
+                number = self._lookup(step, asked) if role == LOOKUP else number
                 choice = self._choose(Choice(step.number, role, NEW if number < 0 else TAKEN, number))
         return self._items[choice.item].outcome if choice.what == TAKEN else None
 
-    def _lookup(self, name: str, asked: str) -> int:
+    def _lookup(self, step: Step, asked: str) -> int:
         """An equal lookup that the earlier run made between the same two side effects, or -1."""
         after, before = self._passed, next(iter(self._owed), len(self._items))
-        equal = self._left.get((LOOKUP, name, asked), ()) if self._agrees and not self._has_acted else ()
+        is_stale = self._has_acted or self._seen or step.number in self._fresh
+        equal = self._equal(LOOKUP, step, asked) if self._agrees and not is_stale else ()
         return next((number for number in equal if self._heading.has_threads or after < number < before), -1)
 
     def _judge(self, step: Step, scope: Scope, can_replay: bool) -> Choice:
-        number = self._first(EFFECT, step.name, step.asked)
+        number = self._first(EFFECT, step, step.asked)
+        can_replay &= not self._seen  # An equal side effect may be a later item's.
         is_next = self._agrees and next(iter(self._owed), number) >= number
         # Threads have no one order, so there an equal side effect is the same one wherever it comes.
         if number >= 0 and can_replay and self._items[number].outcome and (is_next or self._heading.has_threads):
@@ -241,8 +292,12 @@ class Heir:
             why += ". A model call that changes nothing never parks if its run was started with `--prefetch models`"
         return f"has not been made. {why}. {_ALL}"
 
-    def _first(self, role: str, name: str, asked: str) -> int:
-        return next(iter(self._left.get((role, name, asked), ())), -1)
+    def _first(self, role: str, step: Step, asked: str) -> int:
+        return next(self._equal(role, step, asked), -1)
+
+    def _equal(self, role: str, step: Step, asked: str) -> Iterator[int]:
+        wanted = None, self._contexts.get(step.number)
+        return (at for at in self._left.get((role, step.name, asked), ()) if self._items[at].context in wanted)
 
     def _choose(self, choice: Choice) -> Choice:
         self._steps.facts.note(facts.RETRY_CHOICE, tuple(choice))
@@ -267,6 +322,21 @@ class Heir:
             self._suspects.pop(choice.excuses, None)
         elif choice.role == inheritance.FREED and choice.excuses >= 0:  # The user has said that the step was a new one.
             self._suspects[choice.excuses] = self._items[choice.excuses]
+
+
+def _traces(paths: set[str]) -> dict[str, set[str]]:
+    """By folder, those of the paths that can tell of finished work. A lone folder above others only holds them."""
+    found: dict[str, set[str]] = {}
+    for path in paths:
+        found.setdefault(os.path.dirname(path) or ".", set()).add(path)
+    for inside in found.values():
+        if len(folders := inside & found.keys()) == 1:
+            inside -= folders
+    return found
+
+
+def _is_for_tempfile() -> bool:
+    return any(frame.f_globals.get("__name__") == "tempfile" for frame, _ in walk_stack(sys._getframe()))
 
 
 def _shape(path: str) -> tuple[str, str]:

@@ -6,7 +6,8 @@ from contextlib import suppress
 
 from lookahead.core.identity import digest
 from lookahead.record import facts, private
-from lookahead.transport.digests import may_be_data, with_data_kept
+from lookahead.transport import cookies
+from lookahead.transport.digests import account_of, may_be_data, with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -49,6 +50,15 @@ def comparable(steps: Steps, request: Request) -> Request:
     if "?" in request.url and not steps.lacks.data_in_urls and (kept := with_data_kept(request.url)) != request.url:
         return request._replace(url=kept)
     return request
+
+
+def context_of(request: Request) -> str:
+    """Return a digest of whom a request is for, which stays the same if a secret variable is rotated."""
+    account = account_of(request)
+    values = [account.partition("/")[0] if account.startswith("AWS4-") else account]  # A date follows the key's id.
+    values += (cookies.telling(value) for name, value in request.headers if name.lower() == "cookie")
+    values += (value for _, value in may_be_data(request))
+    return digest(ascii(private.cut(" ".join(values).encode(errors="replace"))).encode())[:16]
 
 
 def check_keys(steps: Steps, files: Files, request: Request, step: Step, is_replayed: bool) -> None:

@@ -68,11 +68,7 @@ class Environments:
     def changed(self, line: str, given: Mapping[Any, Any] | None) -> list[str]:
         """Note the environment of a command that is about to start. On replay, return the variables that differ."""
         parts = self._parts
-        pairs = (os.environ if given is None else given).items()
-        environment = {_text(name): _text(value) for name, value in pairs}
-        named = set(_NAMED.findall(line)) - {"PWD"}
-        counted = {name: value for name, value in environment.items() if self._counts(name, value, named)}
-        table = self._table(counted)
+        environment, table = self._read(line, given)
         if type(old := parts.steps.readings.recall(_OLD_KEY)) is dict:  # Format 3 noted only some of the variables.
             return self._other_values(old, environment)
         if (recorded := parts.steps.readings.recorded(_KEY, lambda: table)) == table:
@@ -86,6 +82,10 @@ class Environments:
             differing.append("PATH")
         return sorted(name for name in differing if environment.get(name) != str(os.getpid()))
 
+    def digests(self, line: str, given: Mapping[Any, Any] | None) -> Digests:
+        """Return those of the variables that count for a command, but for PATH."""
+        return self._tables[self._read(line, given)[1]][0]
+
     def leave_out(self, line: str, changed: list[str]) -> None:
         """Call as replay leaves a command out. It parks the run if any variable has `changed`."""
         parts = self._parts
@@ -95,6 +95,14 @@ class Environments:
                 "resume. If the difference is harmless, settle this as not done."
             )
             parts.steps.park(reason, origin.line(), _PARK)
+
+    def _read(self, line: str, given: Mapping[Any, Any] | None) -> tuple[dict[str, str], str]:
+        """Return a command's environment, and the name of the table of what counts in that."""
+        pairs = (os.environ if given is None else given).items()
+        environment = {_text(name): _text(value) for name, value in pairs}
+        named = set(_NAMED.findall(line)) - {"PWD"}
+        counted = {name: value for name, value in environment.items() if self._counts(name, value, named)}
+        return environment, self._table(counted)
 
     def _counts(self, name: str, value: str, named: set[str]) -> bool:
         if value == str(os.getpid()) != self._at_start.get(name):  # One that was given may equal the id by chance.

@@ -44,13 +44,20 @@ class Accounts:
         self._lacks_threads = bool(skipped)
         self._lacks_late_threads = any(one.step.name != "subprocess" for one in skipped)  # A command has none.
 
-    def check(self, has_threads: bool) -> None:
-        """While the script `has_threads`, only the main thread is known to have caught up."""
-        if not self.is_open or (has_threads and self._is_main_done):
+    def check(self, has_threads: bool, has_ended: bool = False) -> None:
+        """While the script `has_threads`, only the main thread is known to have caught up.
+
+        Once it `has_ended`, no thread is going to come to what it did at a stop.
+        """
+        if not self.is_open or (has_threads and self._is_main_done and not has_ended):
             return
         recorder, earlier = self._recorder, self._earlier
         self.is_open, self._is_main_done = has_threads, True
-        left = [(key, answer) for key, answer in earlier.passed_by() if self._is_expected(key, answer, has_threads)]
+        left = [
+            (key, answer)
+            for key, answer in earlier.passed_by()
+            if self._is_expected(key, answer, has_threads and not (has_ended and answer.is_late))
+        ]
         unmade = {key[PATH] for key, _ in left if key[OPERATION] == "open"}
         self._substitutes.drop_twins(is_final=True)
         for key, answer in left:

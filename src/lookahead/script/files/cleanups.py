@@ -16,7 +16,7 @@ from time import monotonic
 
 from lookahead.process.errors import chain
 from lookahead.process.threads import get_ident
-from lookahead.record import notes
+from lookahead.record import facts, notes
 from lookahead.script.files import raw
 
 TYPE_CHECKING = False
@@ -46,6 +46,7 @@ class CleanUp:
         self._is_signal_noted = False
         self._why = 0  # As last noted.
         self._error: tuple[int, str] = 0, ""  # The exception or its class would keep the script's globals alive.
+        self._in_threads: set[tuple[int, str]] = set()  # The exceptions under which other threads made changes.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
         self._replaced: set[str] = set()  # The files that a resume would remove, or put back whole.
         self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
@@ -74,6 +75,8 @@ class CleanUp:
         """Call before each change."""
         self.note_signal()
         error = sys.exception() or getattr(sys, "last_value", None)  # The second, for exit handlers.
+        if error and not (self._is_main() or self._recorder.home.is_fresh):
+            self._in_threads.update(chain(sys.exception()))
         if not (error or self._why or self.signal) or self._recorder.home.is_fresh or not self._is_main():
             return False
         why = self.signal or (INTERRUPTED if isinstance(error, KeyboardInterrupt) else FAILING if error else 0)
@@ -120,6 +123,11 @@ class CleanUp:
             self._recorder.add(
                 notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, *raw.stamp(found)[:2]
             )
+
+    def count_append(self, path: str, size: int) -> None:
+        """What other threads append is no part of the clean-up, and must not be taken back with it."""
+        if path in self.appended and self._is_main():
+            self.appended[path] += size
 
     def before_attributes(self, path: str) -> None:
         """The script, which is cleaning up, is about to change this file's mode, owner, times or the like."""
@@ -172,6 +180,8 @@ class CleanUp:
     def finish(self, code: int) -> None:
         self.changed(*(path for path, left in self._after.items() if left is None))
         error = getattr(sys, "last_value", None)
+        if code and not self._in_threads.isdisjoint(chain(error)):
+            self._recorder.steps.facts.note(facts.THREAD_CLEANED_UP, len(self._recorder.earlier.attempts))
         if self._why == FAILING and (self.signal or (error and self._error not in chain(error))):
             self._note(0)
         if code or self.signal:
