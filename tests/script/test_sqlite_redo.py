@@ -140,6 +140,13 @@ Jobs(), sqlite3.connect("jobs.db", factory=Jobs), pause(), crash()
 """,
     "a commit to two files before any new call": make("attach 'more.db' as more", "create table more.log (n)")
     + f"pause(), crash()\n{make('insert into log values (1)')}",
+    "many commits to a temporary table": """
+db.execute("create temp table few (n)")
+for n in range(1500):
+    db.execute("insert into few " + ("values (lower(?))" if n > 300 else "select id + ? from jobs limit 1"), [n])
+    db.commit()
+pause(), crash(), print(*db.execute("select count(*) from few"))
+""",
     "rows before a duplicate": """
 db.execute("create temp table few (n unique)")
 try:
@@ -150,7 +157,7 @@ except sqlite3.IntegrityError:
     "a setting in a script that failed": f"""
 db.executescript({CASCADE!r})
 try:
-    db.executescript("pragma foreign_keys = on; create table jobs (n)")
+    db.executescript("pragma foreign_keys = on; create table jobs (n); pragma user_version = 2")
 except sqlite3.OperationalError:
     pause(), crash(), db.execute("delete from jobs")
 """,

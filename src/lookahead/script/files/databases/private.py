@@ -1,8 +1,8 @@
 """What only one connection has: its settings, its temporary tables, and the databases that it has attached in memory.
 
 These die with the script, so replay runs the statements that made them again. That is certain to give the same rows
-if a statement's program reads no file and calls no function. After any other, the live run notes a digest of all those
-rows. The connection may go on only if its rows have been proved in one of the two ways.
+if a statement's program reads no file and calls only SQLite's pure functions. After any other, the live run notes a
+digest of all those rows. The connection may go on only if they have been proved in one of the two ways.
 """
 
 from __future__ import annotations
@@ -16,6 +16,7 @@ from itertools import takewhile
 from time import monotonic
 
 from lookahead.core.tuples import NamedTuple
+from lookahead.script.files.databases.inputs import uses_dates
 from lookahead.script.files.databases.own_statements import as_text, ask, is_open, quietly, quoted
 from lookahead.script.files.databases.programs import Program, program_of
 from lookahead.script.files.databases.texts import ROW_VERBS, describe, ends_transaction, savepoint_of, split
@@ -30,7 +31,8 @@ LAST_ROW = "last row"  # A temporary table of our own.
 _MAKES_ANY = re.compile(r"(?i)\b(temp|temporary|attach)\b")
 _NAMES_TEMP = re.compile(r"(?i)\bcreate\s+temp|\btemp\W?\s*\.")
 _SETTINGS = "pragma", "attach", "detach"
-_FREE_DIGESTS, _SHARE, _MOST_KNOWN, _BATCH = 100, 0.04, 1024, 1000
+_FREE_DIGESTS, _SHARE = 100, 0.04  # Of those that have over a batch of rows.
+_MOST_KNOWN, _BATCH, _DETERMINISTIC = 1024, 1000, 0x800
 
 
 class Ran(NamedTuple):
@@ -49,6 +51,7 @@ class Private:
         self.lacks_settings = False
         self._is_due = False  # Live: a digest is.
         self._needs_digest: dict[str, bool] = {}  # By statement, while the schema stays as it is.
+        self._rows_digested = 0  # The last time.
         self._time = Allowance(_FREE_DIGESTS, _SHARE)
 
     def meet(self, sql: str) -> None:
@@ -71,11 +74,12 @@ class Private:
 
     def proof(self) -> bytes:
         """Call once no transaction is open. Returns a digest for the statement's note, if one is needed."""
-        if not (self._is_due and self._time):
+        if not (self._is_due and (self._rows_digested <= _BATCH or self._time)):
             return b""
         began, self._is_due = monotonic(), False
         digest = self._digest()
-        self._time.spend(began)
+        if self._rows_digested > _BATCH:
+            self._time.spend(began)
         return digest
 
     # Replay.
@@ -94,9 +98,9 @@ class Private:
         """Its single statements that may have had an effect. One that breaks a constraint can keep its earlier rows."""
         texts = list(split(whole.sql)) if whole.method == "executescript" else [whole.sql]
         if whole.error and whole.method == "executescript":  # Nothing tells how far it came.
-            first = list(takewhile(lambda sql: describe(sql)[0] in _SETTINGS, texts))
+            first = list(takewhile(_is_setting, texts))
             texts, rest = first, texts[len(first) :]
-            self.lacks_settings |= any(describe(sql)[0] in _SETTINGS for sql in rest)
+            self.lacks_settings |= any(map(_is_setting, rest))
             self.is_proved &= not self._may_name_any("".join(rest))
         elif whole.method == "execute" and whole.error not in ("", "IntegrityError"):
             return
@@ -147,7 +151,15 @@ class Private:
 
     def _is_certain(self, program: Program) -> bool:
         is_inside = program.reads | program.writes <= self._databases().keys()
-        return is_inside and not (program.calls or program.reads_virtual)
+        return is_inside and not program.reads_virtual and (not program.calls or program.calls <= self._pure())
+
+    def _pure(self) -> set[str]:
+        """The built-in functions that depend only on their arguments. SQLite says that of those for dates too."""
+        verdicts: dict[str, bool] = {}
+        for cell, is_built_in, kind, *_, flags in ask(self._connection(), "pragma function_list"):
+            name, is_pure = as_text(cell), is_built_in and (flags & _DETERMINISTIC or as_text(kind) != "s")
+            verdicts[name] = verdicts.get(name, True) and bool(is_pure) and not uses_dates(f"{name}(")
+        return {name for name, is_pure in verdicts.items() if is_pure}
 
     def _schema(self, database: str) -> list[tuple[str, bool, str]]:
         """Each object's name, whether it is a table, and its definition."""
@@ -156,7 +168,7 @@ class Private:
 
     def _digest(self) -> bytes:
         """It is empty if the rows cannot be read. A virtual table's inner tables depend on its commits."""
-        digest = blake2b(digest_size=16)
+        digest, self._rows_digested = blake2b(digest_size=16), 0
         try:
             for database in self._databases().values():
                 schema = self._schema(database)
@@ -166,6 +178,7 @@ class Private:
                     digest.update(repr((database, definition)).encode())
                     for rows in self._rows(database, name) if is_table and name not in inner else ():
                         digest.update(b"\n".join(row for (row,) in rows))
+                        self._rows_digested += len(rows)
         except sqlite3.Error:
             return b""
         return digest.digest()
@@ -182,6 +195,11 @@ class Private:
                 quietly(cursor.execute, f"select cast(''{cells} as blob) as cells from {name}")
             while rows := quietly(cursor.fetchmany, _BATCH):
                 yield rows
+
+
+def _is_setting(sql: str) -> bool:
+    verb, _, writes = describe(sql)
+    return verb in _SETTINGS and not writes
 
 
 def _lasting(statements: list[Ran], is_kept: bool) -> list[Ran]:
