@@ -10,21 +10,18 @@ did not see is as good as any other.
 
 | Case | What proves it |
 |---|---|
-| SQLite's temporary tables | A program, by `explain`, that reads no file and calls no function. Otherwise a digest of their rows that the live run noted. |
+| SQLite's temporary tables | A program, by `explain`, that reads no file and calls only SQLite's pure functions. Otherwise a digest of their rows that the live run noted. |
 | SQLite's open transaction, and reads that were not saved | The stamps of the files, which the script's own commits and closes keep up to date. The clock is set back. |
 | A copy or a cursor in PostgreSQL | No row in its tables is newer than a snapshot that the live run noted, and their counts of deletions are the same. |
 | An update or a deletion in PostgreSQL | The rows that are newer than that snapshot are all still there after it has been made again. |
-| MySQL | Nothing, so a copy always parks. An update parks if the script has since acted through anything else. |
+| MySQL | Nothing, so a copy, an update or a deletion always parks. |
 
 | Option | Outcome |
 |---|---|
-| Park at every reopened cursor or update | Not built. Loops over a cursor, and workers on one shared table, resume rightly today. |
+| Park at every reopened cursor or update of PostgreSQL's | Not built. Loops over a cursor, and workers on one shared table, resume rightly today. |
 | Ask whether the server has committed anything at all | Not built. A busy server always has, and so does an idle one that analyzes a table. |
 | Count or digest the tables in the live run | Not built. It scans them inside the script's transaction, where an error or a lock would change a run that never crashes. |
-| Trust the count of deletions at once | A session reports it up to 10 s late. The resume now waits for that, if any session has worked since the snapshot. |
-
-Two gaps remain. A session that goes straight from a deletion into a long transaction does not report it, and PostgreSQL has no other trace of a deleted row.
-MySQL shows no row versions, so another program's commit after the crash counts as having come before a redone update.
+| Trust the count of deletions at once | A session reports it up to 10 s late. The resume now waits for that, if any session has worked since the snapshot, and parks if one stays in a transaction. |
 
 ## Parks
 

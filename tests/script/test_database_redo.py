@@ -28,11 +28,15 @@ def crashed(trial, driver, before, open_part, after=()):  # noqa: F811
     return run
 
 
+def another_client(run):
+    return psycopg.connect(host="127.0.0.1", port=run.env["PORT"], user="load", dbname="postgres", autocommit=True)
+
+
 def as_another_client(run, driver, statement):
     """It hangs up, so that a resume need not wait for its count of deletions."""
     if driver == "pymysql":
         return run.sql(statement)
-    with psycopg.connect(host="127.0.0.1", port=run.env["PORT"], user="load", dbname="postgres") as other:
+    with another_client(run) as other:
         other.execute(statement)
 
 
@@ -56,6 +60,7 @@ def assert_parks_until_settled(run, words):
         ("psycopg", [STAMPED[0], "insert into stamped (n) values (1)"], "", "use the time"),
         ("pymysql", ["insert into t (n) select n from stock"], UPDATE, "may have changed"),
         ("psycopg", ["update stock set n = 0 where id = 1"], UPDATE, "would overwrite"),
+        ("pymysql", ["update stock set n = 0 where id = 1"], UPDATE, "might overwrite"),
         ("psycopg2", ["update stock set n = 0 where id = 2"], UPDATE, ""),
         ("psycopg", ["declare c cursor for select n from stock"], UPDATE, "Opened again"),
     ],
@@ -71,10 +76,13 @@ def test_a_statement_is_made_again_only_on_the_rows_that_it_had(trial, driver, o
         assert run.rows() == [1, 15][: 1 + (open_part == [COPY])]
 
 
-def test_a_cursor_does_not_miss_a_deletion_that_its_server_has_yet_to_count(trial):  # noqa: F811
+@pytest.mark.parametrize("then", ["select 1", "begin"])
+def test_a_cursor_does_not_miss_a_deletion_that_its_server_has_yet_to_count(trial, then):  # noqa: F811
     run = crashed(trial, "psycopg", STOCK, ["declare c cursor for select n from stock"], ["fetch 1 from c"])
-    run.sql("select pg_stat_force_next_flush(), count(*) from pg_class"), run.sql(DELETE.format(run.env["NAME"]))
-    assert "Opened again" in run.parks()
+    with another_client(run) as other:
+        for statement in "select pg_stat_force_next_flush(), count(*) from pg_class", DELETE, then:
+            other.execute(statement.format(run.env["NAME"]))
+        assert "Opened again" in run.parks()
 
 
 def test_an_operator_can_stand_in_for_a_statement_that_now_raises(trial):  # noqa: F811
@@ -118,15 +126,6 @@ def test_a_sweep_does_not_go_by_a_time_after_the_scripts_own_commits(trial):  # 
 def test_an_update_does_not_reach_a_default(trial):  # noqa: F811
     run = crashed(trial, "psycopg", STAMPED, ["update stamped set n = 2"])
     run.attempts.finish(env=run.env)
-
-
-def test_mysql_does_not_overwrite_what_a_later_command_may_have_led_to(trial):  # noqa: F811
-    source = """
-    (db := connect()).cursor().execute("update t set n = 1"), os.system("true"), stop()
-    db.cursor().execute("insert into t (n) values (1)"), db.commit()
-    """
-    (run := trial("pymysql", source)).crash()
-    assert_parks_until_settled(run, "might overwrite")
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,8 @@ class History:
         self._last_numbers = {step.name: step.number for step in steps}
         self._last_reads = {step.name: step for step in steps if _may_be_read(step)}
         effects = (earlier.step for earlier in recorded if _is_effect(earlier))
-        self._last_effects = {step.name: step.number for step in effects if not _is_model_call(step)}
+        self.last_act: int = max((step.number for step in effects if not _is_model_call(step)), default=0)
+        """As `last_effect`, leaving out the calls of models."""
         self._left_out = _left_out(past, steps)
 
     def left_out_after(self, name: str, number: int) -> int:
@@ -39,10 +40,6 @@ class History:
     def is_alone_since(self, name: str, number: int) -> bool:
         """Tell whether all the recorded steps after this number have this name."""
         return all(last < number or other == name for other, last in self._last_numbers.items())
-
-    def has_other_effect_after(self, name: str, number: int) -> bool:
-        """Tell whether a later side effect has another name, and is no call of a model."""
-        return any(last > number and other != name for other, last in self._last_effects.items())
 
     def other_read_after(self, name: str, number: int) -> Step | None:
         """Return the last step of another name that may have read from a server, if it came after this number."""

@@ -28,14 +28,18 @@ _TABLES = """
         then pg_catalog.pg_stat_get_tuples_deleted(id)::text else pg_catalog.clock_timestamp()::text end
     from reached join pg_catalog.pg_class c on c.oid = id
 """
-# For how many more seconds a session that has worked since the mark may keep its counts to itself.
-_UNREPORTED = """
-    select coalesce(max(11 - extract(epoch from pg_catalog.clock_timestamp() - state_change)), 0)::text
-    from pg_catalog.pg_stat_activity
-    where datname = pg_catalog.current_database() and pid <> pg_catalog.pg_backend_pid() and usename is not null
-        and extract(epoch from state_change) > {since} and backend_start < (
-            select backend_start from pg_catalog.pg_stat_activity where pid = pg_catalog.pg_backend_pid())
+# The other sessions that may have worked since the mark: the seconds for which each has been idle, and any transaction
+# that it has begun since. Of another user's session, only the transaction shows.
+_WORKERS = """
+    select coalesce(extract(epoch from pg_catalog.clock_timestamp() - state_change), 0)::text, coalesce(virtualxid, '')
+    from pg_catalog.pg_stat_activity a
+        left join pg_catalog.pg_locks l on l.pid = a.pid and virtualxid = virtualtransaction
+    where datname = pg_catalog.current_database() and usename is not null and a.pid <> all('{{{own}}}'::int[])
+        and coalesce(extract(epoch from coalesce(xact_start, state_change)) > {since}, true)
 """
+_REPORTS_IN = 11.0  # Seconds, once a session is idle.
+own_sessions: set[int] = set()
+"""The ids of this attempt's."""
 _AS_WORD = "pg_catalog.regexp_replace(lower({}::text), '[^[:alnum:]_]', '_', 'g')"
 _XIDS = 2**32
 
@@ -59,8 +63,12 @@ def mark(rows: Rows, names: Collection[str]) -> Mark | None:
         rows("release lookahead_mark")
 
 
-def await_counts(rows: Rows, since: Mark) -> None:
-    pause(max(float(rows(_UNREPORTED.format(since=since.time))[0][0]), 0.0))
+def await_counts(rows: Rows, since: Mark) -> bool:
+    """Returns False if a session may still keep its counts to itself, as it does until its transaction ends."""
+    query = _WORKERS.format(since=since.time, own=",".join(map(str, own_sessions.copy())))
+    workers = rows(query)
+    pause(max([0.0, *(_REPORTS_IN - (0 if transaction else float(idle)) for idle, transaction in workers)]))
+    return {transaction for _, transaction in workers if transaction}.isdisjoint(one for _, one in rows(query))
 
 
 def are_unchanged(rows: Rows, since: Mark, tables: Collection[str], names: Collection[str]) -> bool:

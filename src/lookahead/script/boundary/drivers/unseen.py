@@ -44,6 +44,7 @@ class Proof:
         self._port, self._rows, self._catalog = port, rows, catalog
         self._mark: Mark | None = None
         self._names: frozenset[str] = frozenset()
+        self._has_counts = False  # The server's, of deletions, are up to date.
         self._unchanged: dict[frozenset[str], bool] = {}  # These two are by a set of tables.
         self._new_rows: dict[frozenset[str], tuple[NewRows, str] | None] = {}
 
@@ -59,8 +60,8 @@ class Proof:
             self._unchanged[tables] = False
             with suppress(Exception):
                 if self._mark and len(self._unchanged) == 1:
-                    row_versions.await_counts(self._rows, self._mark)
-                if self._mark and ANY_TABLE not in tables:
+                    self._has_counts = row_versions.await_counts(self._rows, self._mark)
+                if self._mark and self._has_counts and ANY_TABLE not in tables:
                     self._unchanged[tables] = row_versions.are_unchanged(self._rows, self._mark, tables, self._names)
         return self._unchanged.get(tables, True)
 
@@ -79,9 +80,8 @@ class Proof:
             with suppress(Exception):
                 if self._mark:
                     self._new_rows[tables] = NewRows(self._rows, self._mark, tables, self._names), shown
-            # Otherwise it is as if the other writer had come first, unless the script itself has set that one going.
-            if not self._new_rows[tables] and self._port.acted_elsewhere(owed.number):
-                return f"{shown} might overwrite what a later step of the script has led to"
+            if not self._new_rows[tables]:
+                return f"{shown} might overwrite rows that others have written since"
         return None
 
     def overwritten(self) -> str | None:
