@@ -33,7 +33,9 @@ These cannot be held. The first three rows were ruled out by reasoning.
 | Work each comparison out from the source, with and without the lost time | Chosen: `comparisons.py` and `deadlines.py`. |
 
 The first version parked 7 of 13 scripts that read the clock under a full quota and missed no deadline. They logged slow calls, formatted a duration, computed
-a rate, kept a cache or took a distant limit from a function. With rules for those, none of the same 13 parks. No other scripts were counted.
+a rate, kept a cache or took a distant limit from a function. With rules for those, none of the same 13 parks.
+A model that tested it then parked four more, with a latency kept in a record or a limit that could not be worked out. Such a limit is now taken as not reached, and
+a reading is followed only through arithmetic. It also had a loop over items taken for a heartbeat, and a spinner's sleep taken for a canceller's. Both are mended.
 
 What is left has no comparison to find. `sleep(2); print(job.done())` is a deadline or a progress line by its author's intent alone, and to hold or park
 it would stop every such line. A deadline that is renewed after it passes looks like a throttle. For these, `overdue.py` parks a second try after a wait for

@@ -39,6 +39,9 @@ PERIODS = [
     "while True:\n with suppress(KeyError):\n  it.get(timeout=1)\n  break\n renew()",
 ]
 DEADLINES = [
+    "while line := str(1):\n try: print(line, it.get(timeout=1))\n except KeyError: print(line, 'late')",
+    "todo = [1]\nwhile todo:\n int(todo.pop())\n with suppress(KeyError): it.get(timeout=1)",
+    "while True:\n try: got = it.get(timeout=1)\n except KeyError: got = None\n print(got)",
     "it.wait(1)",
     "while not wait([it], 1): it = again()",
     "while not it.wait(1): raise TimeoutError",
@@ -99,6 +102,9 @@ MISSED = [
     "it.get(timeout=max(0, until - it.time()))",
 ]
 UNTOUCHED = [
+    "result = {'taken': it.time() - began, 'score': 4}\nif result['score'] > 3: keep()",
+    "def call(): return dict(taken=it.time() - began)\nif len(call()) > 3: keep()",
+    "if it.time() - began > 10: sys.stderr.write('slow'); sys.stderr.flush()",
     "def limit(): return limits.get('run', 60)\nif it.time() - began > limit(): stop()",
     "if it.time() - began > 10: log.warning('slow')",
     "taken = it.time() - began\nprint(f'{taken / 60} min' if taken > 10 else f'{taken} s')",

@@ -83,6 +83,15 @@ def by_way_of_another_thread():
     pool.submit(lambda: items.put(post("quick/i"))), pool.submit(lambda: (items.get(), done.set()))
     return done.wait(SECONDS) and "answered"
 
+def by_way_of_a_poll():
+    def watch():
+        while not got:
+            time.sleep(0.05)
+        done.set()
+    got, done = [], threading.Event()
+    threading.Thread(target=lambda: got.append(post("quick/s"))).start(), threading.Thread(target=watch).start()
+    return done.wait(SECONDS) and got[0]
+
 def locked():
     lock, is_taken = threading.Lock(), threading.Event()
     pool.submit(lambda: (lock.acquire(), is_taken.set(), post("quick/j"), lock.release())), is_taken.wait()
@@ -117,7 +126,7 @@ from concurrent.futures import ProcessPoolExecutor
 joined, far, workers = in_a_process(), ProcessPoolExecutor(1).submit(post, "quick/q"), multiprocessing.Pool(1)
 jobs = [pool.submit(far.result, SECONDS), pool.submit(lambda: workers.apply_async(post, ["quick/r"]).get(SECONDS))]
 jobs += map(pool.submit, [future, notified, from_another_worker, by_way_of_another_thread, locked, joined])
-jobs += map(pool.submit, [lambda: watched()[0], by_the_rest_of_a_deadline])
+jobs += map(pool.submit, [lambda: watched()[0], by_way_of_a_poll, by_the_rest_of_a_deadline])
 jobs += [pool.submit(through, items) for items in (queue.Queue(), queue.SimpleQueue(), multiprocessing.Queue())]
 jobs += [pool.submit(asyncio.run, main()) for main in (completed, cancelled, raced, in_executor, from_a_task)]
 signal.signal(signal.SIGALRM, lambda *_: print("too late")), signal.alarm(SECONDS)
@@ -147,7 +156,7 @@ def run(scripts, source):
 
 def test_no_timer_of_the_scripts_counts_it(scripts):
     outcome, _ = run(scripts, TIMERS)
-    assert outcome.stdout.split() == ["answered"] * 18, outcome.stderr
+    assert outcome.stdout.split() == ["answered"] * 19, outcome.stderr
 
 
 # The slot is free only once each timer has gone off, so one that is held never does.
@@ -219,6 +228,23 @@ jobs.append(pool.submit(sample))
 time.sleep(1), post("release/a"), post("set")
 print(*(job.result() for job in jobs))
 """
+NO_DEADLINE = """
+import httpx
+
+async def spin():
+    while True:
+        await asyncio.sleep(0.05)
+
+async def main():
+    async with httpx.AsyncClient(timeout=600) as client:
+        tasks = [asyncio.create_task(each) for each in (client.post(f"{sys.argv[1]}/quick/a"), spin())]
+        await asyncio.to_thread(time.sleep, 2)
+        [task.cancel() for task in tasks], await asyncio.wait(tasks)
+
+began = time.time()
+asyncio.run(main()), post("release/a"), post("set")
+print(time.time() - began > sum([1800, 1800]))
+"""
 CANCELLED = """
 import httpx
 
@@ -239,10 +265,18 @@ def work():
         (UNRELATED, ["late"] * 10),
         (HEARTBEAT, ["answered"]),
         (BEATS, ["answered"]),
+        (NO_DEADLINE, ["False"]),
         (SAMPLES, ["answered"] * 2),
         (CANCELLED, ["answered"]),
     ],
-    ids=["timers of other work", "a heartbeat", "one with a break", "equal samples", "a worker that cancels"],
+    ids=[
+        "timers of other work",
+        "a heartbeat",
+        "one with a break",
+        "no deadline",
+        "equal samples",
+        "a worker that cancels",
+    ],
 )
 def test_what_goes_on_while_calls_wait(scripts, source, words):
     outcome, _ = run(scripts, source)

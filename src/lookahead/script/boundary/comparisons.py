@@ -28,6 +28,7 @@ _OPERATORS: dict[type, Any] = {
 _DEEPEST = 5  # Of the variables through which a reading is followed.
 _WAITS = "get", "join", "result", "timeout", "wait", "wait_for"
 _PLAIN = "bool", "date", "datetime", "float", "int", "str", "timedelta"
+_METHODS = "date", "timestamp", "total_seconds"
 _PURE = "abs", "float", "int", "max", "min", "round", "timedelta"
 
 
@@ -115,6 +116,7 @@ def _uses_of(place: Place) -> Uses:
             [node for node in ast.walk(arm) if isinstance(node, ast.JoinedStr)] if isinstance(value, ast.expr) else []
         )
         is_chore = isinstance(value, ast.Call) and flow.name_of(value) in flow.CHORES
+        is_chore |= isinstance(arm, ast.Expr) and "stderr" in map(flow.name_of, ast.walk(arm))
         return isinstance(arm, ast.Pass) or is_chore or bool(from_reading(texts))
 
     branches = (node for node in later if isinstance(node, ast.If | ast.IfExp | ast.While))
@@ -132,7 +134,14 @@ def _uses_of(place: Place) -> Uses:
     own = {getattr(node, "name", "") for node in ast.walk(whole_path[-1]) if isinstance(node, flow.FUNCTIONS)}
     passed = from_reading([node for node in later if isinstance(node, ast.Call) and flow.name_of(node) in own])
     renewed = _renewed(later, loop, whole_path[-1])
-    return Uses(tests, from_reading(returned), kept_as, renewed, bool(timeouts), any(it is not _NOW for it in passed))
+    return Uses(
+        tests,
+        [*filter(_is_time, from_reading(returned))],
+        kept_as,
+        renewed,
+        bool(timeouts),
+        any(it is not _NOW for it in passed),
+    )
 
 
 def _speller(call: ast.AST, later: list[ast.AST]) -> Callable[[Any, tuple[int, int]], Any]:
@@ -226,12 +235,19 @@ def _timeouts(node: ast.AST) -> list[ast.expr]:
 
 
 def _is_time(tree: ast.AST) -> bool:
-    """Tell whether the reading is in it as a moment or a span, and not as a rate or the condition of a choice."""
-    if isinstance(tree, ast.BinOp) and isinstance(tree.op, ast.Div | ast.FloorDiv):
-        return _is_time(tree.left)
-    return tree is _NOW or any(
-        map(_is_time, _arms(tree) if isinstance(tree, ast.IfExp) else ast.iter_child_nodes(tree))
-    )
+    """Tell whether the reading is in it as a moment or a span, and not in a rate, a record or another function."""
+    match tree:
+        case ast.BinOp(inner, ast.Div() | ast.FloorDiv()) | ast.Attribute(inner, "seconds" | "days"):
+            return _is_time(inner)
+        case ast.Call(ast.Attribute(inner, name)) if name in _METHODS:
+            return _is_time(inner)
+        case ast.IfExp():
+            return any(map(_is_time, _arms(tree)))
+        case ast.BinOp() | ast.UnaryOp() | ast.Compare() | ast.keyword():
+            return any(map(_is_time, ast.iter_child_nodes(tree)))
+        case ast.Call(function, args, keywords) if flow.name_of(function) in _PURE:
+            return any(map(_is_time, (*args, *keywords)))
+    return tree is _NOW
 
 
 def _arms(branch: ast.If | ast.IfExp | ast.While) -> list[ast.AST]:
@@ -278,7 +294,7 @@ def _value(node: ast.expr, variables: tuple[dict[str, Any], ...]) -> Any:
             found = getattr_static(subject := _value(owner, variables), name)
             if type(found) is property:
                 return _returned_by(found.fget, subject)
-            return found.__get__(subject) if type(found) is MemberDescriptorType else found
+            return found.__get__(subject) if type(found) in (MemberDescriptorType, type(vars(Uses)["tests"])) else found
         case ast.Subscript(owner, index) if type(items := _value(owner, variables)) in (dict, list, tuple):
             if type(key := _value(index, variables)) in (int, str):
                 return items[key]
@@ -289,8 +305,12 @@ def _value(node: ast.expr, variables: tuple[dict[str, Any], ...]) -> Any:
         case ast.Compare(left, ops, others):
             sides = list(map(plain, [left, *others]))
             return all(_ORDERS[type(op)](*sides[n : n + 2]) for n, op in enumerate(ops))
-        case ast.Call(ast.Attribute(owner, "total_seconds" | "timestamp" | "date" as name), [], []):
+        case ast.Call(ast.Attribute(owner, name), [], []) if name in _METHODS:
             return getattr(plain(owner), name)()
+        case ast.Call(ast.Attribute(owner, "fromisoformat"), [text], []) if _is_standard(
+            kind := _value(owner, variables), _PLAIN
+        ):
+            return kind.fromisoformat(plain(text))
         case ast.Call(ast.Attribute(owner, "get"), args, []) if _is_table(items := _value(owner, variables)):
             return items.get(*map(plain, args))
         case ast.Call(function, args, []) if _value(function, variables) is os.getenv:

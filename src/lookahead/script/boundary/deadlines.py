@@ -69,7 +69,7 @@ class Deadlines:
     def cut_short(self, strand: int, key: str, is_timed: bool) -> None:
         """The script is about to hang up on the call with this key, or on all of this strand's.
 
-        It `is_timed` if a timer of trio's or gevent's has done that. A sleep that has just ended may be one too.
+        It `is_timed` if a timer of trio's or gevent's has done that. The canceller's sleep may be one too.
         """
         gateway, now = self._gateway, monotonic()
         is_explained = now - max(self.answered_at, stalls.last_went_off()) < _LEAST or signals.heard
@@ -100,7 +100,7 @@ class Deadlines:
                     earlier = decisions.at(frame, nanoseconds - round(seconds * 1e9), is_calendar)
                     return earlier != decisions.at(frame, nanoseconds, is_calendar)
             except Unknown:
-                return set_at is not None
+                return False  # Its limit may as well be an hour away.
 
         strand = self._steps.strands.current()
         set_at = self._set_at(decisions, strand.looks) or self._set_at(decisions, self._latest)

@@ -34,6 +34,11 @@ def _lines_of_retry(place: Place) -> range | None:
     awaited, tested = flow.read_by(path[0]), flow.read_by(loop.test) if isinstance(loop, ast.While) else set()
     if (flow.changed_by(turn.passed) & tested | flow.stored_by(turn.passed) & awaited) - turn.results:
         return None
+    methods = (node.func for node in flow.walk(turn.passed) if isinstance(node, ast.Call))
+    used = {ast.unparse(method.value) for method in methods if isinstance(method, ast.Attribute)}
+    taken = flow.stored_by([*before, *([loop.test] if isinstance(loop, ast.While) else [])]) - turn.results
+    if taken or (used & tested) - awaited or flow.stored_by(turn.passed) & turn.results:
+        return None  # Each turn has an item of its own, or goes on with another value in place of the awaited one.
     own = flow.stored_by([loop]) | flow.changed_by(turn.passed)
     if any(flow.read_by(test) & own or not _calls(test) for test in turn.open_exits):
         return None  # It may only ask something else, as in `if stop.is_set(): break`.

@@ -69,7 +69,7 @@ class Gateway:
         self.may_hold_up = not home.is_local  # So may a local one, if it has quotas.
         self.steps, self.link, self.is_local = steps, link, home.is_local
         self.on_timer: Callable[[], None] = lambda: None  # Called as a `threading.Timer` goes off.
-        self.rang_at = -_NEVER  # When a sleep in an event loop or a `threading.Timer` last ended.
+        self.rang_at = -_NEVER  # When a sleep last ended in a coroutine that cancels something.
         self.on_period: Callable[[], None] = lambda: None  # Called as a wait is not held, since it only paces a loop.
 
 
@@ -333,7 +333,6 @@ def hold_threads(gateway: Gateway, threading: Any) -> None:
             while not are_green() and (owed := _owed_to_thread(gateway, thread, timeout, since)):
                 if wait(condition, owed) or thread.finished.is_set():
                     return True
-            gateway.rang_at = monotonic()
             gateway.on_timer()
             return False
         jobs, subject = awaited.by_thread(sys._getframe()), awaited.subject_of(sys._getframe(), condition)

@@ -13,6 +13,7 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
 
 from lookahead.process import origin
+from lookahead.script.boundary import flow
 
 if TYPE_CHECKING:
     from lookahead.script.boundary.slot_waits import Times
@@ -82,9 +83,11 @@ def _inward(coroutine: Any) -> Iterator[FrameType]:
 
 def _awaits_another(who: object, frames: list[FrameType], subject: object) -> bool:
     """Tell whether it is blocked on something else that a late thread or task may have to do first."""
+    if any(frame.f_code.co_name == "sleep" for frame in frames):  # In a loop, it may be polling.
+        users = (frame for frame in frames if origin.is_users(frame.f_code.co_filename))
+        return any(flow.loop_of(flow.path_to(origin.place(frame))) for frame in users)
     if not isinstance(who, int):
-        is_asleep = any(frame.f_code.co_name == "sleep" for frame in frames)
-        return not is_asleep and getattr(who, "_fut_waiter", None) is not subject
+        return getattr(who, "_fut_waiter", None) is not subject
     waits = (origin.variables(frame) for frame in frames if frame.f_code.co_qualname in _BLOCKING)
     awaited = [wait.get("self", wait.get("queue")) for wait in waits]
     return bool(awaited) and not any(subject in (each, getattr(each, "_plain", None)) for each in awaited)

@@ -11,7 +11,7 @@ from contextvars import copy_context
 from functools import partial
 from time import monotonic
 
-from lookahead.process.origin import is_users, place
+from lookahead.process.origin import is_users, place, users_frame
 from lookahead.script.boundary import awaited, stalls
 from lookahead.script.patches import wrap
 from lookahead.script.threads import task_slots
@@ -70,10 +70,12 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         number = strand.next("timer" if is_new else "sleep", scope.number, False)
         wait = scope.number, strand.name, *["timer"] * is_new, number
         ticks = steps.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
+        may_cancel = (frame := users_frame()) and "cancel" in frame.f_code.co_names
 
         def ring() -> None:
             waits.happens()
-            gateway.rang_at = monotonic()
+            if may_cancel:
+                gateway.rang_at = monotonic()
             callback(*args)
 
         fire = partial(in_turn, steps, loop, ticks, lambda: handle.cancelled(), ring)
