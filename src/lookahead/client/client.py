@@ -320,21 +320,22 @@ class Client:
             self._backend.resume(run, None)
         return self.show(run_id)
 
-    def settle(self, run_id: str, done: bool, value: object = ..., status: int = 200, force: bool = False) -> Run:
+    def settle(self, run_id: str | Run, done: bool, value: object = ..., status: int = 200, force: bool = False) -> Run:
         """Say whether the call that a run is parked on took effect, and resume the run. If not, it is made again.
 
         If it did, the script gets `value`: as the tool's return value, or as the body of a response with `status`.
         With no value, a command or a driver's call counts as having succeeded, and its tool goes on.
+        Given a run as `show` returned it, this settles that park and no later one.
         """
         from lookahead.record.trail import settlement
 
-        run = self.show(run_id)
+        run = run_id if isinstance(run_id, Run) else self.show(run_id)
         if run.state != "parked":
-            raise Conflict(f"run {run_id} is {run.state}, not parked, so there is nothing to settle")
+            raise Conflict(f"run {run.id} is {run.state}, not parked, so there is nothing to settle")
         if (key := _unknown_call(run)) is None:
-            raise Conflict(f"run {run_id} is not parked on a call: remove the cause, then use `lookahead resume`")
+            raise Conflict(f"run {run.id} is not parked on a call: remove the cause, then use `lookahead resume`")
         self._backend.resume(run, settlement(key, done, value, status), force)
-        return self.show(run_id)
+        return self.show(run.id)
 
     def retry(
         self,
@@ -565,6 +566,8 @@ class Client:
         if batch.is_active:
             raise Conflict(f"batch {name} is running: stop it with `lookahead cancel --batch`, then delete it")
         left = batch.count("failed", "parked", "interrupted", "cancelled")
+        if not force and batch.count("errored"):  # Those that passed a limit can go on too.
+            left += sum(kept_as(row.run) != "finished" for row in self._batches.results(batch, ("errored",), False))
         if left and not force and batch.state != "deleting":
             raise Conflict(f"{left:,} rows of batch {name} could be resumed: to delete it anyway, add --force")
         from lookahead.record.bequest import ids_before

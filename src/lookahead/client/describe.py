@@ -55,6 +55,11 @@ def trouble(run: Run, flags: str) -> str | None:
     return "\n".join(map(printable, [*lines, *remedy.splitlines()]))
 
 
+def turn_of(run: Run) -> str:
+    """What differs between any two parks of a run."""
+    return f"{run.epoch}-{run.turn}"
+
+
 def describe(run: Run) -> dict[str, Any]:
     park = run.ending.park if run.ending else None
     return {
@@ -68,6 +73,7 @@ def describe(run: Run) -> dict[str, Any]:
         "priority": run.priority,
         "submitted": run.submitted,
         "ended": run.ended,
+        "turn": turn_of(run),
         "reason": run.waiting or reason_of(run),
         "line": park and park.line,
         "unknown_call": park and park.key,
@@ -89,6 +95,7 @@ def describe_batch(batch: BatchStatus) -> dict[str, Any]:
         "max_failures": batch.max_failures,
         "submitted": batch.submitted,
         "ended": batch.ended,
+        "turn": batch.turn,
     }
 
 

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from lookahead.client import local_rows
 from lookahead.client.backend import Origin
 from lookahead.client.describe import STOPPABLE, kept_as
 from lookahead.core.api import Conflict, UnknownRun
@@ -106,6 +107,8 @@ class Local:
             time.sleep(_POLL_SECONDS)
 
     def cancel(self, run: str, force: bool = False) -> None:
+        local_rows.take_back(run)
+        holds_within(_STOP_SECONDS, lambda: not local_rows.is_driven(run, "running") or self.run(run).state in ACTIVE)
         now = self.run(run)
         pid = sqlite.script_pid(run_folder(run))
         if now.state == "running" and not pid:
@@ -117,6 +120,17 @@ class Local:
 
             kill_family(pid)  # As on a cluster. A handler could make the run count as finished.
             holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
+        else:
+            self._kill_strays(run)
+
+    def _kill_strays(self, run: str) -> None:
+        """End the commands that have outlived a killed script. Those of its retry could not be told from them."""
+        from lookahead.client import strays
+        from lookahead.record.bequest import next_id
+
+        if not os.path.exists(run_folder(next_id(run))):
+            for pid in strays.of_unended_commands(spool.read(spool.trail_of(run))):
+                strays.kill_family(pid)
 
     def cancel_all(self, state: str | None, submitter: str | None, script: str | None, force: bool) -> Sequence[str]:
         _refuse_submitter(submitter)
@@ -133,6 +147,8 @@ class Local:
         return chosen
 
     def delete(self, run: str) -> None:
+        if local_rows.is_driven(run, "waiting"):
+            raise Conflict(f"run {run} is queued: stop it with `lookahead cancel`, then delete it")
         if not sqlite.delete(run_folder(run)):
             raise Conflict(f"run {run} is still going: stop it with `lookahead cancel`, then delete it")
 
@@ -141,7 +157,8 @@ class Local:
         before, counts = time.time() - seconds, Counter[str]()
         for run in self.runs(sys.maxsize, None):
             with suppress(FileNotFoundError):  # Something else has just deleted it.
-                if (state := kept_as(run)) in states and _last_used(run) <= before:
+                is_chosen = (state := kept_as(run)) in states and _last_used(run) <= before
+                if is_chosen and not local_rows.is_driven(run.id, "waiting"):
                     counts[state] += dry or self._delete_unless_resumed(run)
         return dict(+counts)
 

@@ -207,7 +207,7 @@ class LocalBatches:
 
     def delete(self, batch: BatchStatus) -> None:
         with _opened(batch.name) as file:
-            if not holds_within(_LOCK_SECONDS, lambda: not file.has_driver()):
+            if not holds_within(_STOP_SECONDS, lambda: not file.has_driver()):  # One with no rows may be starting.
                 raise Conflict(
                     f"batch {batch.name} is running: stop it with `lookahead cancel --batch`, then delete it"
                 )

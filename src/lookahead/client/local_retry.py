@@ -16,7 +16,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.identity import digest
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
 from lookahead.core.wire import pack
-from lookahead.record import bequest, complete, spool, trail
+from lookahead.record import bequest, complete, lineage, spool, trail
 from lookahead.store import sqlite
 from lookahead.store.base import Batch, Kind
 
@@ -24,6 +24,8 @@ from lookahead.store.base import Batch, Kind
 def prepare(run: str, script: str | None, may_repeat: bool) -> str:
     """Return the id of the run's retry with this code, which is made unless it is there."""
     runs = Local()
+    for earlier in bequest.ids_before(run) if bequest.heading_of(_trail(run)) else ():
+        lineage.refuse_stale(earlier, _trail(earlier), _trail(run))
     while True:
         found, new = runs.run(run), bequest.next_id(run)
         given, args, cwd, settings = sqlite.read_launch(run_folder(run))
@@ -32,6 +34,7 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
                 raise UsageError(f"run {run} runs a module: edit that where it is, and leave out --script")
             given = script
         request = digest(_code_of(absolute(given, cwd)), bytes([may_repeat]))
+        lineage.refuse_stale(run, _trail(run), _trail(new) or _trail(bequest.next_id(new)))
         if not os.path.exists(run_folder(new)):
             bequest.refuse_active(found)
             complete.check(run_folder(run))
@@ -44,8 +47,8 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
                 _make(run, new, left, launch)
             except (OSError, sqlite3.Error) as error:
                 raise UsageError(f"cannot keep the retry's state ({error}): make room in {state_folder()}") from None
-        heading = bequest.heading_after(run, spool.read(spool.trail_of(run)), spool.read(spool.trail_of(new)))
-        if (warning := bequest.warning(found)) and found.state != "running":
+        heading = bequest.heading_after(run, _trail(run), _trail(new))
+        if (warning := lineage.warning(found, _trail(run))) and found.state != "running":
             _warn(run, warning)
         if found.state == "parked":
             runs.cancel(run)
@@ -54,16 +57,20 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
         run = new
 
 
+def _trail(run: str) -> list[bytes]:
+    return spool.read(spool.trail_of(run))
+
+
 def _begin_trail(run: str, cwd: str) -> None:
     """A run whose script never started needs a seed to share with its retry, and a trail for the warning."""
     with locked(Path(run_folder(run), "lock")):
-        if not spool.read(spool.trail_of(run)):
+        if not _trail(run):
             spool.append(run, trail.encode(trail.Start(trail.VERSION, os.urandom(32), "0", cwd)))
 
 
 def _warn(run: str, warning: bytes) -> None:
     with locked(Path(run_folder(run), "lock")):
-        if warning not in spool.read(spool.trail_of(run)):
+        if warning not in (entries := _trail(run)) or lineage.has_gone_on(entries):
             spool.append(run, warning)
 
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from lookahead.process import proc
-from lookahead.record import trail
+from lookahead.record import bequest, events, notes, trail
 from lookahead.script.children import leftovers
 
 _CLOCK_BOOTTIME = 7  # Some of conda's builds of Python lack its name.
@@ -31,17 +31,36 @@ def kill_family(script: int) -> None:
 
 
 def still_at(key: str, saved: Sequence[bytes]) -> list[int]:
-    """If `key` names a command, the run's processes that began with it or later, and still run."""
+    """If `key` names a command, the run's processes that began with it or later, and still run.
+
+    In a retry, the command may stand for one of an earlier run, whose processes have the same mark.
+    """
     entries = [trail.decode(entry) for entry in saved]
     steps = [entry for entry in entries if type(entry) is trail.Step and trail.name_of(entry) == key]
-    if sys.platform != "linux" or not steps or steps[-1].name != "subprocess":
+    if not steps or steps[-1].name != "subprocess":
+        return []
+    return _marked(entries[0].seed, 0 if bequest.heading_of(saved) else steps[-1].time)
+
+
+def of_unended_commands(saved: Sequence[bytes]) -> list[int]:
+    """The run's processes that began with or after a command whose exit the record lacks, and still run."""
+    entries = [trail.decode(entry) for entry in saved]
+    began = {one.number: one.time for one in entries if type(one) is trail.Step and one.name == "subprocess"}
+    for note in (notes.read(note) for one in entries if type(one) is trail.Files for note in one.notes):
+        if note.kind == notes.PROCESS and events.read(note.event).kind == events.EXIT:
+            began.pop(note.number, None)
+    return _marked(entries[0].seed, min(began.values())) if began else []
+
+
+def _marked(seed: bytes, since: float) -> list[int]:
+    if sys.platform != "linux":
         return []
     booted, found = time.time() - time.clock_gettime(_CLOCK_BOOTTIME), []
     for pid in proc.pids():
         with suppress(OSError):
-            if leftovers.is_marked(pid, entries[0].seed) and (born := leftovers.birth(pid)):
+            if leftovers.is_marked(pid, seed) and (born := leftovers.birth(pid)):
                 is_ours = b"LOOKAHEAD_HEIR=" in Path(f"/proc/{pid}/environ").read_bytes()
-                if not is_ours and booted + (born + 1) / os.sysconf("SC_CLK_TCK") >= steps[-1].time:
+                if not is_ours and booted + (born + 1) / os.sysconf("SC_CLK_TCK") >= since:
                     found.append(pid)
     return found
 

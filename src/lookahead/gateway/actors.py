@@ -8,6 +8,7 @@ the answer for a retry holds for the runs before it too.
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import Callable, Sequence
 
 from lookahead.core.api import Conflict
@@ -15,6 +16,7 @@ from lookahead.core.nodes import Inquire
 from lookahead.gateway.fleet import Fleet
 from lookahead.gateway.peers import Peers
 from lookahead.store.base import Batch, Kind, Row
+from lookahead.store.cleanup import STOPPING_SECONDS
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Record
@@ -69,6 +71,8 @@ class Actors:
     async def require_none(self, run: str, verb: str) -> None:
         """Raise `Conflict` unless no script or sender of a stopped run can act any more."""
         nodes = (await self.lingering([run])).get(run, [])
+        if not nodes and await self._may_send_unreported(run):
+            await asyncio.sleep(STOPPING_SECONDS)
         for _ in range(0 if nodes else round(_SILENT_SECONDS / _POLL_SECONDS)):
             epochs = await self._store.open_intents(run)
             if not (nodes := [name for epoch in epochs if (name := await self.sender(run, epoch))]):
@@ -78,6 +82,11 @@ class Actors:
             f"run {run} cannot be {verb} yet: {nodes[0]} has not said that its work for that run is over, so a call "
             f"may be in flight. Try again later. {_REMEDY}"
         )
+
+    async def _may_send_unreported(self, run: str) -> bool:
+        """A gateway says that it still sends for a stopped run only in the heartbeat after it has ended the script."""
+        found = await self._store.run(run) if await self._store.open_intents(run) else None
+        return bool(found and found.ended and time.time() - found.ended < _PATIENCE_SECONDS)
 
     async def confirm_cancelled(self, runs: Sequence[str], force: bool) -> None:
         """Return once no script of these runs can act. With `force`, the operator vouches for those not heard of."""

@@ -157,8 +157,8 @@ class Desk:
                 return
             if turn not in (None, left.turn):
                 raise _overtaken(run, "deleted")
-            if left.state in ("queued", "running"):
-                raise Conflict(f"run {run} is {left.state}: stop it with `lookahead cancel`, then delete it")
+            if (state := "queued" if await self.cleanup.awaits_turn(run) else left.state) in ("queued", "running"):
+                raise Conflict(f"run {run} is {state}: stop it with `lookahead cancel`, then delete it")
             await asyncio.sleep(STOPPING_SECONDS / 4)
         raise Conflict(f"run {run} still has a call in flight, or its gateway is silent: delete it when that is over")
 

@@ -14,7 +14,7 @@ from lookahead.core.wire import pack
 from lookahead.gateway.actors import Actors
 from lookahead.gateway.follow import unknown
 from lookahead.gateway.host import Host
-from lookahead.record import bequest
+from lookahead.record import bequest, lineage
 from lookahead.store.base import Kind
 from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
@@ -38,9 +38,14 @@ class Reruns:
         code_name = code and (code.script, code.code)
         program = digest(pack((code_name, sorted(env.items()), may_repeat)))
         request = f"{program} {code.content}" if code and code.content else program
+        for earlier in bequest.ids_before(run) if bequest.heading_of(await self._trail(run) or ()) else ():
+            await self._refuse_stale(earlier, run)
         while True:
             if await self._store.run(new := bequest.next_id(run)) is None:
+                await self._refuse_stale(run, bequest.next_id(new))
                 await self._make(run, new, code, env, request, may_repeat, waits)
+            else:
+                await self._refuse_stale(run, new)
             if (entries := await self._trail(new)) is None:
                 raise Conflict(f"run {run} was not retried, since another command changed it first")
             heading = bequest.heading_after(run, await self._trail(run), entries)
@@ -52,6 +57,10 @@ class Reruns:
                     f"follow that run, or retry {new} to make its side effects once more"
                 )
             run = new
+
+    async def _refuse_stale(self, run: str, retry: str) -> None:
+        if entries := await self._trail(retry):
+            await asyncio.to_thread(lineage.refuse_stale, run, await self._trail(run), entries)
 
     async def _trail(self, run: str) -> list[bytes] | None:
         return Record(await self._store.rows(run, [Kind.TRAIL])).trail if await self._store.run(run) else None
@@ -75,7 +84,7 @@ class Reruns:
         entries, rows = await asyncio.to_thread(bequest.make, found, record, request, may_repeat, changed)
         for first in range(0, len(entries), _ENTRIES_A_ROW):
             rows.append(trail_row(Trail(first, tuple(entries[first : first + _ENTRIES_A_ROW]))))
-        warning, start = bequest.warning(found), entries[:1] * (not record.trail)
+        warning, start = lineage.warning(found, record.trail), entries[:1] * (not record.trail)
         last_row = trail_row(Trail(len(record.trail), (*start, warning))) if warning else None
         await with_folder(
             self._store,

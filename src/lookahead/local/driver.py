@@ -94,10 +94,10 @@ class Driver:
                 break
             # From here on, a row with no folder is one whose run has been deleted.
             folder = run_folder(row.run)
-            for level in os.path.dirname(folder), folder:
+            for level in () if row.has_begun else (os.path.dirname(folder), folder):
                 os.makedirs(level, 0o700, exist_ok=True)
-            batch.set_outcome(row.number, "running")
-            self._rows.add(asyncio.create_task(self._run_row(row)))
+            if batch.end_wait(row.number, row.run, "running"):
+                self._rows.add(asyncio.create_task(self._run_row(row)))
         if len(self._draining) == len(self._rows) and next(waiting, None) is None:
             for session in self._draining:  # No call is left that they could crowd.
                 session.hang_up()

@@ -16,10 +16,15 @@ STOPPING_SECONDS = 2.0  # By then, a gateway that still works for a stopped run 
 _PAGE = 200
 _REST = 1.0  # Times as long as a page took, so that saves do not queue behind the deletes.
 
+# A resumed batch's row is queued, though its run stays stopped until the row's turn.
+_AWAITS_TURN = """EXISTS (
+    SELECT FROM batch_rows r JOIN batches b ON b.name = r.batch
+    WHERE (r.batch, r.number, r.state, b.state) = (runs.batch, runs.batch_row, 'waiting', 'running') OFFSET 0
+)"""
 # A call that is still in flight has an outcome that the operator may want. After a failover, `ended` may be by
 # a clock that was ahead.
 _QUIET = f"""
-    state NOT IN ('queued', 'running') AND id <> ALL (%(busy)b::text[]) AND (
+    state NOT IN ('queued', 'running') AND id <> ALL (%(busy)b::text[]) AND NOT {_AWAITS_TURN} AND (
         state = 'finished' OR epoch = base OR abs(extract(epoch FROM now() - ended)) > {STOPPING_SECONDS}
         AND NOT EXISTS (SELECT FROM gateways WHERE boot = owners[epoch] AND gateways.state = 'deposed')
     )
@@ -28,7 +33,7 @@ _QUIET = f"""
 _CHOSEN = f"""
     state IN (%(state)s, CASE %(state)s WHEN 'interrupted' THEN 'finished' END)
     AND (state <> 'finished' OR {PASSED_LIMIT} = (%(state)s = 'interrupted'))
-    AND submitter = coalesce(%(submitter)s, submitter)
+    AND submitter = coalesce(%(submitter)s, submitter) AND NOT {_AWAITS_TURN}
     AND submitted <= to_timestamp(%(before)s) AND ended <= to_timestamp(%(before)s)
 """
 
@@ -63,6 +68,9 @@ class Cleanup:
         busy = [*await self._lingering([run]), *self._busy()]
         await self._lane.run(_deleting(choice), {"run": run, "turn": turn, "busy": busy})
         await self.delete_folders()
+
+    async def awaits_turn(self, run: str) -> bool:
+        return bool(await self._lane.run(f"SELECT 1 FROM runs WHERE id = %s AND {_AWAITS_TURN}", [run], barrier=False))
 
     async def delete_of_batch(self, batch: str, runs: Sequence[str]) -> None:
         """Delete those of these runs that are the batch's, and are neither active nor still stopping."""

@@ -63,6 +63,7 @@ class StoredRow(NamedTuple):
     input: Input
     error: str | None  # Why its script could not be started.
     run: str  # The id of its present run.
+    has_begun: bool  # If so, a run with no folder has been deleted.
 
 
 def folder_of(name: str) -> str:
@@ -155,9 +156,9 @@ class BatchFile:
         number, wanted = 0, "true" if outcomes is None else _among(outcomes)
         query = f"SELECT * FROM rows WHERE number > ? AND {wanted} ORDER BY number LIMIT {_PAGE}"
         while page := self._db.execute(query, (number, *(outcomes or ()))).fetchall():
-            for number, outcome, data, error, retry in page:
-                run = retry or batches.run_id(self.plan.name, number)
-                yield StoredRow(number, outcome, Input(*self._open(data)), error and self._open(error), run)
+            for number, outcome, data, error, begun in page:
+                run, error = begun or batches.run_id(self.plan.name, number), error and self._open(error)
+                yield StoredRow(number, outcome, Input(*self._open(data)), error, run, bool(begun))
 
     def runs(self, outcomes: Collection[str]) -> list[tuple[str, str]]:
         """The run and the outcome of each row that has one of these."""
@@ -175,7 +176,20 @@ class BatchFile:
 
     def set_outcome(self, number: int, outcome: str, error: str | None = None) -> None:
         sealed = error and self._vault.close(pack(error))
-        self._db.execute("UPDATE rows SET outcome = ?, error = ? WHERE number = ?", (outcome, sealed, number))
+        self._db.execute(
+            "UPDATE rows SET outcome = ?, error = ?, run = coalesce(run, ?) WHERE number = ?",
+            (outcome, sealed, batches.run_id(self.plan.name, number), number),
+        )
+
+    def outcome(self, number: int, run: str) -> str | None:
+        """That of a row that has begun, if this is its present run."""
+        found = self._db.execute("SELECT outcome FROM rows WHERE number = ? AND run = ?", (number, run)).fetchone()
+        return str(found[0]) if found else None
+
+    def end_wait(self, number: int, run: str, outcome: str) -> bool:
+        """Give a row this outcome if it is still waiting, and tell whether it was."""
+        statement = "UPDATE rows SET outcome = ?, run = ? WHERE number = ? AND outcome = 'waiting'"
+        return bool(self._db.execute(f"{statement} AND coalesce(run = ?, 1)", (outcome, run, number, run)).rowcount)
 
     def end(self, state: str, reason: str = "") -> None:
         """Leave a running batch `finished` or `stopped`, or any batch `cancelled`."""

@@ -363,6 +363,12 @@ class Queue:
         return self._cipher.unpack(run, found[0][0]) if found else None
 
     async def cancel(self, run: str, turn: str | None = None) -> None:
+        """A resumed batch's row waits for its turn with its run still cancelled. That row is taken back first."""
+        await self._lane.run(
+            "UPDATE batch_rows SET state = 'cancelled' WHERE state = 'waiting' AND (batch, number, run) = ("
+            f"SELECT batch, batch_row, id FROM runs WHERE id = %(run)s AND state = 'cancelled' AND {_IN_TURN})",
+            {"run": run, "turn": turn},
+        )
         await self._lane.run(
             f"{_CANCEL} WHERE id = %(run)s AND state = ANY (%(states)s) AND {_IN_TURN} "
             f"RETURNING pg_notify('lookahead', 'runs'), {UNLOCK_AT_ONCE}",

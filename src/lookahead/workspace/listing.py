@@ -55,6 +55,11 @@ class Listing:
             self._add_to_watch(set(self.stamps))
         return changed
 
+    def closed_folders(self) -> list[str]:
+        """List those that cannot be looked into, so that no stamp shows a change there."""
+        modes = ((path, self.stamps[path].mode) for path in self._subfolders.keys() & self.stamps.keys())
+        return [path for path, mode in modes if mode & 0o500 != 0o500 and is_closed(path)]
+
     def _list_all(self) -> dict[str, Stamp | None]:
         self._subfolders = {}
         before, self.stamps = self.stamps, dict(self._walk(self._tops))
@@ -109,6 +114,10 @@ class Listing:
             if self._watch:
                 self._watch.close()
             self._watch, self._may_watch = None, False
+
+
+def is_closed(folder: str) -> bool:
+    return not posix.access(folder, posix.R_OK | posix.X_OK, effective_ids=True)
 
 
 def stamp_of(path: str) -> Stamp | None:

@@ -11,11 +11,13 @@ from typing import Any, NamedTuple
 
 from msgspec import UNSET
 
-from lookahead.client.describe import describe, describe_batch, describe_file, describe_result
+from lookahead.client.describe import describe, describe_batch, describe_file, describe_result, turn_of
 from lookahead.core import kept
 from lookahead.core.messages import Output
+from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.access import as_shown
 from lookahead.gateway.follow import PAST_THE_END
+from lookahead.store.base import Kind, Run
 from lookahead.store.batches import FAILURES, OUTCOMES
 from lookahead.store.endings import ACTIVE, tally_of
 from lookahead.web.api import shapes
@@ -136,8 +138,19 @@ async def settle_run(call: Call) -> Any:
     if said.value is not UNSET and not said.done:
         raise Rejection(400, "a call that was not done has no value: leave `value` out, or say that it was `done`")
     value = ... if said.value is UNSET else said.value
-    settled = await call.ask(lambda it: it.settle(call.subject, said.done, value, said.status, said.force))
-    return describe(settled)
+    run = await call.ask(lambda client: client.show(call.subject))
+    if run.state == "parked" and said.turn != turn_of(run) and (said.turn or await _may_have_been_settled(call, run)):
+        raise Rejection(
+            409, f"run {run.id} has parked again, so this may be meant for another call: look, and send its `turn`"
+        )
+    return describe(await call.ask(lambda client: client.settle(run, said.done, value, said.status, said.force)))
+
+
+async def _may_have_been_settled(call: Call, run: Run) -> bool:
+    """The settlement of a lost record leaves no row."""
+    if run.restored and run.ending and run.ending.park and run.ending.park.key != LOST_RECORD:
+        return True
+    return bool(await call.service.desk.store.rows(call.stored, [Kind.SETTLED]))
 
 
 async def retry_run(call: Call) -> Any:

@@ -8,6 +8,7 @@ from contextlib import aclosing, nullcontext
 from functools import partial
 from http import HTTPStatus
 from typing import Any
+from urllib.parse import unquote
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -27,7 +28,7 @@ log = logging.getLogger(__name__)
 PREFIX = "/v1"
 _READ_SECONDS, _CHANGE_SECONDS = 30.0, 300.0  # A failover of the store takes less than the first.
 _UPLOADS_AT_ONCE = 16  # Of the large ones, since each is held in memory.
-_PATTERNS = {"run": "{run:[^/]+}", "batch": "{batch:[^/]+}", "path": "{path:.+}"}
+_PATTERNS = {"run": "{run:[^/]+}", "batch": "{batch:[^/]+}", "path": "{path:(?s:.+)}"}
 _RETRY_AFTER = {429: {"Retry-After": "1"}, 503: {"Retry-After": "5"}}
 _WORDS = {413: "too_large"}  # Its phrase differs between versions of Python.
 
@@ -90,12 +91,16 @@ async def _serve(service: Service, uploads: Places, route: Route, request: web.R
         body = await bodies.body(request, route.body, subject) if route.body else None
         async with asyncio.timeout(_time_limit(route, query)):
             asker = VIEWER.get(), access.credential_of(request)
-            answer = await route.handler(
-                Call(service, *asker, subject, request.match_info.get("path", ""), query, body)
-            )
+            answer = await route.handler(Call(service, *asker, subject, _file_of(route, request), query, body))
     if route.media != JSON:
         return await _stream(request, route.media, answer)
     return web.Response(status=204) if route.answer is None else web.json_response(answer)
+
+
+def _file_of(route: Route, request: web.Request) -> str:
+    """The router would leave the bytes of a name that is not UTF-8 quoted, and so name another file."""
+    parts = request.rel_url.raw_parts[route.path.count("/") :] if "path" in request.match_info else ()
+    return unquote("/".join(parts), errors="surrogateescape")
 
 
 def _time_limit(route: Route, query: shapes.Request) -> float | None:

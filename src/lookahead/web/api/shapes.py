@@ -83,7 +83,9 @@ class Retry(Code, kw_only=True):
 
 
 class BatchRetry(Retry, kw_only=True):
-    """What to change in the retries of a batch's failed runs. With no code, the batch's own is used."""
+    """What to change in the retries of a batch's failed runs. With no code, each run's own is used."""
+
+    turn: Annotated[int, Meta(description="The batch's. If above 0, `repeat_effects` needs it.")] | None = None
 
 
 class Settlement(Request, kw_only=True):
@@ -93,6 +95,7 @@ class Settlement(Request, kw_only=True):
     value: Any | UnsetType = UNSET
     status: Annotated[int, Meta(ge=100, le=599, description="Of the response whose body is `value`.")] = 200
     force: Annotated[bool, Meta(description="Go on even if the call may still be in flight.")] = False
+    turn: Annotated[str, Meta(description="The parked run's. All but its first settlement need it.")] | None = None
 
 
 class Listing(Request, kw_only=True):
@@ -133,6 +136,7 @@ class Run(Struct):
     priority: int
     submitted: Time
     ended: Time | None
+    turn: Annotated[str, Meta(description="Differs between any two parks, so a settlement can name its own.")]
     reason: Annotated[str | None, Meta(description="Why it has failed, or is parked.")]
     line: str | None
     unknown_call: Annotated[str | None, Meta(description="What a settlement would be about.")]
@@ -154,6 +158,7 @@ class Batch(Struct):
     max_failures: int | None
     submitted: Time
     ended: Time | None
+    turn: Annotated[int, Meta(description="Rises with each resume and retry.")]
 
 
 class RowResult(Struct):

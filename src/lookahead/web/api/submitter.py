@@ -18,6 +18,7 @@ import msgspec
 from lookahead.client.client import Client
 from lookahead.client.describe import describe, describe_batch
 from lookahead.client.folder import Shipment
+from lookahead.core.api import Conflict
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.login import Login
@@ -78,8 +79,12 @@ def _retry_run(client: Client, asked: shapes.Retry, upload: Upload) -> object:
     return describe(client.show(client.retry(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects)))
 
 
-def _retry_batch(client: Client, asked: shapes.Retry, upload: Upload) -> object:
+def _retry_batch(client: Client, asked: shapes.BatchRetry, upload: Upload) -> object:
     code = _edited_code(client, asked, upload, client.batch_args(upload.subject))
+    if (asked.repeat_effects or asked.turn is not None) and client.batch(upload.subject).turn != (asked.turn or 0):
+        raise Conflict(
+            f"batch {upload.subject} has been resumed or retried, perhaps by this request: look, and send its `turn`"
+        )
     return describe_batch(client.retry_batch(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects))
 
 

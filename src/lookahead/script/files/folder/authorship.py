@@ -97,6 +97,9 @@ class Authorship:
         with self._lock:
             self._unproved.update(paths)
 
+    def doubt_closed_folders(self) -> None:
+        self.doubt(self._listing.closed_folders())
+
     def accept(self, path: str) -> None:
         """Replay has made this path as the run had it."""
         with self._lock:

@@ -9,6 +9,7 @@ from contextlib import suppress
 from lookahead.script.files import mappings, raw, trees
 from lookahead.script.files.folder.changes import DATABASE, GONE, IN_PLACE, LEFT, LINK, LOST, MIXED, NEW, Change
 from lookahead.workspace.chunks import with_fine_tail
+from lookahead.workspace.listing import is_closed
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -78,6 +79,8 @@ class Saver:
         """Return the changes since the last checkpoint, and add their content to the chunks."""
         authorship = self._authorship
         self._look_again(is_at_rest)
+        if had_commands:
+            authorship.doubt_closed_folders()
         self._survey = survey = authorship.survey(is_at_rest)
         if all(is_proved for _, _, is_proved in survey.values()):
             return [self._left(path) for path in sorted(survey) if survey[path][1]]
@@ -168,7 +171,7 @@ class Saver:
     def _save(self, path: str, how: int) -> Change:
         try:
             found = posix.lstat(path)
-            if stat.S_ISDIR(found.st_mode) and not posix.access(path, posix.R_OK | posix.X_OK, effective_ids=True):
+            if stat.S_ISDIR(found.st_mode) and is_closed(path):
                 raise PermissionError  # Nothing can be said of what is in it.
             if found.st_size > (min(self._chunks.room, _LARGEST_DATABASE) if how == DATABASE else self._chunks.room):
                 raise OSError
