@@ -66,6 +66,7 @@ FIXED = {
     "sqlite_upsert_in_open_transaction_parks",
     "listing_order_changes_on_other_disk",
     "resume_empties_unlistable_folder",
+    "resume_loses_files_of_unlistable_folder",
     "resume_fails_on_open_read_only_file",
     "stderr_line_lost_at_sigterm",
     "tryout_repeats_first_statement",
