@@ -565,3 +565,26 @@ def test_scratch_files_and_the_next_items_file_park_nothing(place):
     place.fail_after(work.replace("NAMES", "12"))
     outcome = place.retry(work.replace("NAMES", "123"))
     assert outcome.code == 0, outcome.stderr
+
+
+def test_a_retry_that_skips_by_a_database_draws_new_ids(place):
+    work = """
+        db = sqlite3.connect(FOLDER + "/done.db")
+        if not db.execute("select * from sqlite_master").fetchall():
+            db.execute("create table done (item)")
+        print(uuid.uuid4())
+    """
+    first, second = place.fail_after(work), place.retry(work)
+    assert second.code == 0 and second.stdout != first.stdout, second.stderr
+
+
+def test_looks_that_skip_nothing_leave_a_retry_its_outcomes(place):
+    work = """
+        import importlib.metadata, shutil
+        sys.path.append(FOLDER), list(importlib.metadata.distributions())
+        os.makedirs(FOLDER + "/out", exist_ok=True)
+        shutil.copy(__file__, FOLDER + "/out/copy"), shutil.copy(__file__, FOLDER + "/copy")
+        print(post("a"), uuid.uuid4())
+    """
+    first, second = place.fail_after(work), place.retry(work)
+    assert second[:2] == (0, first.stdout), second.stderr

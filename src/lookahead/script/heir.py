@@ -204,10 +204,10 @@ class Heir:
         if is_fresh:
             return
         is_trace = short in self._traces.get(os.path.dirname(short) or ".", ())
-        if key[OPERATION] in _LISTINGS and not errno and self._traces.get(short):
+        if key[OPERATION] in _LISTINGS and not errno and self._traces.get(short) and _is_for_script():
             self._see("")
         elif is_trace and bool(errno) != (short in self._written):
-            self._see("" if key[OPERATION] == "read" else short)
+            self._see("" if key[OPERATION] in ("read", "sql") else short)
 
     def note_change(self, short: str) -> None:
         """Call for each change, live or on replay. A script that only tested for this file has not skipped it."""
@@ -333,6 +333,16 @@ def _traces(paths: set[str]) -> dict[str, set[str]]:
         if len(folders := inside & found.keys()) == 1:
             inside -= folders
     return found
+
+
+def _is_for_script() -> bool:
+    """Whether the script is listing a folder, and not a search for packages, which lists the script's folder too."""
+    for frame, _ in walk_stack(sys._getframe()):
+        if origin.is_users(frame.f_code.co_filename):
+            break
+        if str(frame.f_globals.get("__name__")).startswith("importlib"):
+            return False
+    return True
 
 
 def _is_for_tempfile() -> bool:
