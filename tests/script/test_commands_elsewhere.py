@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import uuid
+from contextlib import closing
 
 import pytest
 
@@ -151,3 +152,19 @@ def test_a_disk_that_cannot_be_watched_counts_as_changed():
 @needs_watching
 def test_a_forks_removal_parks_a_resume_on_another_machine(resume):
     assert resume("", SKIPPED_TOOL.format('fork(lambda: os.remove(os.environ["AWAY"] + "/old"))')).code == 75
+
+
+@needs_watching
+def test_one_that_is_mounted_anew_as_the_watch_begins_does_not(monkeypatch):
+    answers, watch = [], Changes._watch
+    monkeypatch.setattr(Changes, "_watch", lambda *args: answers.pop() if answers else watch(*args))
+    with closing(Changes(os.getpid(), "/nowhere")) as calm:
+        answers.append(False)
+        with closing(Changes(os.getpid(), "/nowhere")) as disturbed:
+            assert disturbed._unwatched == calm._unwatched
+
+
+@needs_watching
+def test_a_disk_that_has_been_mounted_anew_as_another_device_is_the_same(resume):
+    remounted = "zones._disk = lambda folder: (os.makedev(7, has_crashed), 1234)\n"
+    assert resume("echo text > $AWAY/new", remounted + IN_PROGRAM)[:2] == (0, "finished\n")

@@ -117,6 +117,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         facts.SECRETS_BY_NAME.entry(all(map(private.is_declared, changed)) and was_by_name),
         *(facts.USED_SECRET.entry(used) for used in earlier.inputs[facts.USED_SECRET]),
         *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
+        facts.PROBE_APART.entry(any(earlier.inputs[facts.PROBE_APART])),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
     rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]

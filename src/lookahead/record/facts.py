@@ -39,6 +39,9 @@ class Family(str):
         return Fact(f"{self}{subject}")
 
 
+# Files.
+PROBE_APART = Fact("probe apart")  # Whether the record leaves out how `tempfile` tries its folder.
+
 # Secrets.
 GIVEN_NAMES = Fact("given names")  # The names of a cluster run's --env variables.
 # Which steps are compared by the names of secrets, not by their values: 0 for none, 1 for all but tools, 2 for all.

@@ -53,11 +53,15 @@ class Changes:
         self._processes: set[int] = set()
         self._touched: dict[_Folder, set[bytes]] = {}  # The names in each folder, since the last report.
         self._is_new: dict[tuple[_Folder, bytes], bool] = {}  # Whether the first event of a name was its making.
-        for point, disk in writable_disks(script):
-            if self._watch(point):
-                self._watched.setdefault(disk, point)
-            else:
-                self._unwatched.append(point)
+        for _ in range(2):  # A try also fails if a disk is mounted or unmounted just then.
+            self._unwatched.clear()
+            for point, disk in writable_disks(script):
+                if self._watch(point):
+                    self._watched.setdefault(disk, point)
+                else:
+                    self._unwatched.append(point)
+            if not self._unwatched:
+                break
 
     def close(self) -> None:
         if self._group >= 0:

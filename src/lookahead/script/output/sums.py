@@ -132,6 +132,7 @@ class Sums:
         """Someone is about to start a thread. A library's leaves the output in one order until it writes."""
         if not (self._steps.detached or self._steps.quiet.overlooks()):
             self.hear_prints()
+            self._files.start_thread()
 
     def notice_writer(self) -> None:
         """This thread is about to write."""
