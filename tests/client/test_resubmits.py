@@ -37,6 +37,7 @@ def again(cluster, tmp_path):
         ("echo 2 >> rows.csv", "rows.csv"),
         ("touch inbox/letter", "inbox/letter"),
         ("echo 2 > prompt", "prompt"),
+        ("touch more.csv", "more.csv"),
         ("rm prompt", "prompt"),
     ],
 )

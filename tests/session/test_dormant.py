@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from support.waiting import wait_until
+from transport.odd_server import OddServer, reply
 
 from lookahead.local import crowd
 
@@ -29,15 +30,32 @@ def shown(scripts):
     return run["state"]
 
 
-def test_a_run_that_never_needs_its_sidecar_is_recorded_all_the_same(scripts):
-    path = scripts.write("from agent_tools import ask; print(ask(ask('one'))); exit(3)")
+@pytest.fixture
+def server():
+    """It sends each answer in one write. One whose body lags is handed over as a stream, which needs the sidecar."""
+    with OddServer() as server:
+        server.answers["ask"] = lambda *_: reply(os.urandom(8).hex().encode())
+        yield server
+
+
+def test_a_run_that_never_needs_its_sidecar_is_recorded_all_the_same(scripts, server):
+    path = scripts.write(f"""
+        import urllib.request
+        from lookahead import tool
+
+        @tool(prefetch=True, quota="model")
+        def ask(text):
+            return urllib.request.urlopen("{server.url}/ask", text).read()
+
+        print(ask(ask(b"one"))); exit(3)
+    """)
     first = scripts.ahead(path, options=["--run-id=r"], **in_crowd("busy"))
     assert (first.code, first.stderr) == (3, "")
     assert not (scripts.state / "runs" / "r" / "record.db").exists()
     assert json.loads(scripts.cli("explain", "--json").stdout)["calls"] == 2
     assert shown(scripts) == "finished"
     again = scripts.ahead(path, options=["--run-id=r"])
-    assert (again.code, again.stdout, scripts.calls(again)) == (3, first.stdout, [])
+    assert (again.code, again.stdout, len(server.seen)) == (3, first.stdout, 2)
 
 
 @pytest.mark.parametrize("looks", [True, False])

@@ -54,7 +54,8 @@ async def _made_by(store: PostgresStore, bundles: Bundles, run: str) -> list[Fil
 def other_data(first: Iterable[Entry], again: Iterable[Entry], made: Iterable[File], job: Job) -> list[str]:
     """The paths that differ, but for those that are as the run `made` them, and for logs.
 
-    A log is a file that is new or has only grown, and that neither the code nor the arguments speak of.
+    A file that has only grown is a log unless a relative path in the code or the arguments may lead to it. A new one
+    is data only if a pattern or its folder does: the run may have made one that it names, by an absolute path.
     """
     was, now = ({entry.path: entry for entry in entries if entry.data is not None} for entries in (first, again))
     outputs = {os.fsencode(file.path): file for file in made}
@@ -66,16 +67,19 @@ def other_data(first: Iterable[Entry], again: Iterable[Entry], made: Iterable[Fi
         if _content(old) == _content(new) or _is_as_made(new, outputs.get(path)):
             continue
         has_grown = new and (not old or (not new.is_in_parts and (new.data or b"").startswith(old.data or b"")))
-        if not has_grown or not words.isdisjoint({*path.split(b"/"), os.path.splitext(path)[1]} - {b""}):
+        *folders, name = path.split(b"/")
+        ways = {*folders, b"*" + os.path.splitext(name)[1], *([name] if old else [])}
+        if not has_grown or not words.isdisjoint(ways - {b"*"}):
             found.append(os.fsdecode(path))
     return found
 
 
 def _names_in(code: bytes, args: Iterable[str]) -> set[bytes]:
-    """The steps and the suffixes of whatever may be a path."""
+    """The steps of whatever may be a relative path. One with a wildcard or a placeholder gives `*` and its suffix."""
     texts = [*re.findall(rb"""(?<=['"])[^'"\n]*(?=['"])""", code), *map(os.fsencode, args)]
-    steps = {step for text in texts for step in re.split(rb"[/=]", text)}
-    return steps | {b"." + step.rpartition(b".")[2] for step in steps if b"." in step}
+    paths = (text.rpartition(b"=")[2] for text in texts)
+    steps = {step for path in paths if not path.startswith(b"/") for step in path.split(b"/")}
+    return steps | {b"*." + step.rpartition(b".")[2] for step in steps if re.search(rb"[*?}%].*\.", step)}
 
 
 def _content(entry: Entry | None) -> object:
