@@ -114,6 +114,20 @@ def test_a_file_that_has_been_taken_from_the_runs_folder_is_not_delivered_again(
     assert attempts.settle("--not-done").code == 0
 
 
+NOT_TAKEN = {
+    "a new folder after the crash": 'call(0), crash(), os.mkdir("out"), io.FileIO("out/a", "w")',
+    "one from just before it": 'call(0), libc.usleep(30_000), os.mkdir("out"), crash(), io.FileIO("out/a", "w")',
+    "a file that a command has packed": 'os.mkdir("out"), io.FileIO("out/a", "w"), sh("gzip out/a")',
+}
+
+
+@pytest.mark.parametrize("what", NOT_TAKEN)
+def test_one_that_nobody_else_can_have_taken_needs_no_park(attempts, what):
+    crashed(attempts, NOT_TAKEN[what])
+    attempts.finish()
+    assert len(os.listdir(attempts.cwd / "out")) == 1
+
+
 MAPPED = """
 file = open("slot", "r+b")
 slot = mmap.mmap(file.fileno(), 0)

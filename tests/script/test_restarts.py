@@ -7,6 +7,8 @@ import psutil
 import pytest
 from support.waiting import wait_until
 
+from lookahead.script.files.remakes import Remakes
+
 OUTLASTS = """
 import posix, subprocess
 from lookahead import tool
@@ -134,3 +136,9 @@ def test_a_rollback_leaves_the_file_of_a_program_that_works_elsewhere(attempts, 
     with subprocess.Popen(["timeout", "200", "sh", "-c", theirs], cwd=tmp_path):
         assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
     assert attempts.run().code == 75 or (attempts.cwd / "theirs").exists()
+
+
+def test_a_passing_file_whose_whole_name_is_random_counts_as_made_again(tmp_path):
+    remakes = Remakes({f"{tmp_path}/a1b2c3d4"})
+    (twin := tmp_path / "e5f6a7b8").touch(), twin.unlink()
+    assert remakes.find_missing() is None

@@ -9,7 +9,7 @@ import mmap
 import os
 from functools import cache
 
-from lookahead.record.notes import OPERATION, PATH, REMOVALS
+from lookahead.record.notes import OPERATION, PATH, REMOVALS, REMOVED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -33,13 +33,14 @@ class Ahead:
         self.folders: set[str] = set()  # Those in which the script has changed something.
         self.made_folders: set[str] = set()
         folders: dict[int, str] = {}  # By the id of an answer.
-        self._last_removals: dict[str, int] = {}  # By folder: when the script last began to remove something there.
-        self.changed = {
-            os.path.join(real(folder), name)
-            for path in earlier.changed
-            if type(path) is str
-            for folder, name in [os.path.split(recorder.full(path))]
-        }
+        self._last_removals: dict[str, int] = {}  # By folder: when the script made it, or last removed from it.
+
+        def place_of(short: str) -> str:
+            folder, name = os.path.split(recorder.full(short))
+            return os.path.join(real(folder), name)
+
+        self.changed = {place_of(path) for path in earlier.changed if type(path) is str}
+        self._by_commands = {place_of(path) for note in earlier.of(REMOVED) for path in note.paths}
         for key, answer in earlier.changes:
             if answer.errno == 0 and key[PATH] and key[OPERATION] != "sql":
                 folder, name = os.path.split(recorder.full(key[PATH + (key[OPERATION] == "rename")]))
@@ -47,6 +48,7 @@ class Ahead:
                 folders[id(answer)] = folder
                 if key[OPERATION] == "mkdir":
                     self.made_folders.add(os.path.join(folder, name))
+                    self._last_removals[os.path.join(folder, name)] = answer.time
                 if key[OPERATION] in _OF_CONTENT and (key[OPERATION] != "open" or answer.value):
                     place = self._places.setdefault(os.path.join(folder, name), len(self._places))
                     self._changes[id(answer)] = place
@@ -88,12 +90,13 @@ class Ahead:
         return folder in self._folders and self._counts[self._folders[folder]] > 0
 
     def has_removed_from(self, folder: str, time: int) -> bool:
-        """Return whether the script's last removal in this folder was made at that time."""
+        """Return whether the script made this folder, or its last removal there, at that time."""
         return 0 <= time - self._last_removals.get(folder, 0) < _LONGEST_CHANGE
 
     def is_to_go(self, path: str) -> bool:
-        """Return whether replay has yet to come to the removal of this path, or of a folder above it."""
-        return self._is_to_go(path) or (path != "/" and self.is_to_go(os.path.dirname(path)))
+        """Return whether the script is yet to remove this path or a folder above it, or a command has."""
+        is_removed = self._is_to_go(path) or path in self._by_commands
+        return is_removed or (path != "/" and self.is_to_go(os.path.dirname(path)))
 
     def is_missing(self, path: str) -> bool:
         """Return whether a file, or a folder above it, is gone though the script has not come to removing it yet."""

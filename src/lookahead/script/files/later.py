@@ -47,6 +47,7 @@ class Later:
         if folder not in self._folders:
             self._folders[folder] = time = sum(raw.stamp(raw.status(folder))[2:])
             is_recent = is_watched and time > self._progress.since and not self._ahead.has_removed_from(folder, time)
+            is_recent &= not (is_within(folder, self._made) or is_within(folder, self.written))
             self._emptied[folder] = time if is_recent and not _has_entry_from(folder, time) else 0
 
     def is_new(self, path: str, found: os.stat_result, thread: int) -> bool:

@@ -16,6 +16,7 @@ from lookahead.process import descriptors
 
 _APPEARS = 0x100 | 0x80  # A name is made, or moved into the folder.
 _EVENT = Struct("i8xI")  # The folder's number, and the length of the name that follows.
+_ALL_RANDOM = 8  # A name of so many characters may have no fixed part.
 
 
 class Remakes:
@@ -56,4 +57,4 @@ def _may_be_twins(one: str, other: str) -> bool:
     """Tell whether two paths may differ only in a random part of their names, or in a time."""
     (folder, name), (other_folder, other_name) = os.path.split(one), os.path.split(other)
     has_same_end = name[:2] == other_name[:2] or name[-2:] == other_name[-2:]
-    return folder == other_folder and len(name) == len(other_name) and has_same_end
+    return folder == other_folder and len(name) == len(other_name) and (has_same_end or len(name) >= _ALL_RANDOM)
