@@ -580,7 +580,9 @@ def test_a_retry_that_skips_by_a_database_draws_new_ids(place):
 
 def test_looks_that_skip_nothing_leave_a_retry_its_outcomes(place):
     work = """
-        import importlib.metadata, shutil
+        import glob, importlib.metadata, shutil
+        os.path.realpath(FOLDER + "/copy"), glob.glob(FOLDER + "/*.in"), shutil.rmtree(FOLDER + "/out", True)
+        print(post("first"))
         sys.path.append(FOLDER), list(importlib.metadata.distributions())
         os.makedirs(FOLDER + "/out", exist_ok=True)
         shutil.copy(__file__, FOLDER + "/out/copy"), shutil.copy(__file__, FOLDER + "/copy")

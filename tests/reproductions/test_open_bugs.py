@@ -18,6 +18,7 @@ FIXED = {
     "emptied_spool_gets_old_lines_back_beside_threads",
     "lock_file_freed_by_ctrl_c_loses_others_update",
     "replay_remakes_a_lock_folder",
+    "lock_file_emptied_beside_thread_parks",
     "replay_remakes_shared_temp_file_without_its_lock",
     "retry_answers_with_another_accounts_result",
     "retry_drops_equal_effect_of_later_item",

@@ -13,6 +13,7 @@ import os
 import re
 import stat
 import sys
+from fnmatch import fnmatchcase
 from traceback import walk_stack
 
 from lookahead.core.identity import digest, era_of, fences_of, is_lookup_key
@@ -40,6 +41,7 @@ if TYPE_CHECKING:
 
     T = TypeVar("T", Item, Step)
 
+_BLIND = ("posixpath", "realpath"), ("pathlib", "resolve"), ("shutil", "rmtree")  # They tell nothing of what is there.
 _LISTINGS = "listdir", "scandir"
 _ALL = "To let it make such side effects without asking, use `lookahead retry --repeat-effects`"
 
@@ -204,9 +206,10 @@ class Heir:
         if is_fresh:
             return
         is_trace = short in self._traces.get(os.path.dirname(short) or ".", ())
-        if key[OPERATION] in _LISTINGS and not errno and self._traces.get(short) and _is_for_script():
+        inside = self._traces.get(short)
+        if key[OPERATION] in _LISTINGS and not errno and inside and _may_show(inside.copy(), is_listing=True):
             self._see("")
-        elif is_trace and bool(errno) != (short in self._written):
+        elif is_trace and bool(errno) != (short in self._written) and _may_show({short}, is_listing=False):
             self._see("" if key[OPERATION] in ("read", "sql") else short)
 
     def note_change(self, short: str) -> None:
@@ -335,14 +338,18 @@ def _traces(paths: set[str]) -> dict[str, set[str]]:
     return found
 
 
-def _is_for_script() -> bool:
-    """Whether the script is listing a folder, and not a search for packages, which lists the script's folder too."""
+def _may_show(traces: set[str], is_listing: bool) -> bool:
+    """Whether this look can tell the script of these paths. The standard library makes some for its own ends."""
+    patterns = []
     for frame, _ in walk_stack(sys._getframe()):
         if origin.is_users(frame.f_code.co_filename):
             break
-        if str(frame.f_globals.get("__name__")).startswith("importlib"):
+        package, function = str(frame.f_globals.get("__name__")).partition(".")[0], frame.f_code.co_name
+        if package.startswith("importlib") or (package, function) in _BLIND:
             return False
-    return True
+        if is_listing and package in ("glob", "pathlib") and type(pattern := frame.f_locals.get("pattern")) is str:
+            patterns += pattern.split("/")
+    return not patterns or any(fnmatchcase(os.path.basename(path), one) for path in traces for one in patterns)
 
 
 def _is_for_tempfile() -> bool:
