@@ -1,6 +1,13 @@
 """What a stop has broken is not replayed as history."""
 
+from unittest.mock import Mock
+
 import pytest
+
+from lookahead.record import trail
+from lookahead.record.older import Lacks
+from lookahead.record.past import Past
+from lookahead.script.calls.last_steps import check_old_record
 
 from .test_ctrl_c import PRELUDE
 from .test_databases import postgres, trial  # noqa: F401
@@ -236,3 +243,20 @@ with ThreadPoolExecutor() as pool:
     stopped(attempts, source)
     assert "was cut short" in attempts.park()
     assert attempts.settle("--not-done").stdout == "-1\n"
+
+
+@pytest.mark.parametrize(
+    ("version", "name", "is_mains", "parks"),
+    [
+        (4, "psycopg", False, True),
+        (4, "subprocess", True, True),
+        (4, "psycopg", True, False),
+        (5, "psycopg", False, False),
+    ],
+)
+def test_an_older_record_parks_if_a_stop_may_have_caused_an_outcome(version, name, is_mains, parks):
+    step = trail.Step(1, 0, is_mains, trail.CROSSING, name, "", "", "", "", 0)
+    past = Past(map(trail.encode, [step, trail.End(1, trail.SKIP, [])]))
+    past.lacks = Lacks(version)
+    check_old_record(steps := Mock(), past)
+    assert steps.park_unless_allowed.called == parks

@@ -39,6 +39,7 @@ class Lacks:
         self.work_items = before_4  # Every item from a queue counted as work, even one that a library took for itself.
         self.secrets_by_name = before_4  # Unless it has the fact that says so, it compared their values.
 
+        self.stops = version == 4  # Which outcomes came after Ctrl-C. Earlier ones lack that too, but go unchecked.
         self.sandbox_files = version < 5  # It took a team's /tmp and home for another machine's disk.
         self.checkpoints = version < 5  # Of a cluster run's folder. It took a snapshot at each command's end.
 

@@ -19,6 +19,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from typing import Any
 
+    from lookahead.record.past import Past
     from lookahead.script.files.tracker import Files
     from lookahead.script.replay.steps import Steps
 
@@ -117,6 +118,23 @@ class LastSteps:
         """The script has died of Ctrl-C."""
         if self._has_heard() and self._marks:
             self._steps.facts.note(facts.DIED)
+
+
+def check_old_record(steps: Steps, past: Past) -> None:
+    """Park if it may have an outcome that a stop brought about: a worker's, or that of a command which came last."""
+    if not (past.lacks.stops and steps.stop.can_be_resumed):
+        return
+    ended = [one.step for one in past.steps.values() if one.step and one.end]
+    for step in reversed(ended):
+        is_workers = not step.ordered and (step.kind == trail.CROSSING or (step.kind == trail.TOOL and step.write))
+        if is_workers or (step.name == "subprocess" and step.number == past.last_step):
+            steps.park_unless_allowed(
+                "an earlier release began this run, and did not note whether a signal or an exception stopped it. If "
+                f"one did, it may have cut short {step.shown} or another thread's call, whose outcome replay would "
+                "keep. If the run was killed, or those outcomes are right, settle this as not done.",
+                step.line,
+                "old stop",
+            )
 
 
 def park(steps: Steps, key: str, first: str) -> None:
