@@ -35,9 +35,9 @@ def again(cluster, tmp_path):
     ("change", "named"),
     [
         ("echo 2 >> rows.csv", "rows.csv"),
-        ("touch inbox/letter", "inbox/letter"),
+        ("echo 2 > inbox/letter", "inbox/letter"),
         ("echo 2 > prompt", "prompt"),
-        ("touch more.csv", "more.csv"),
+        ("echo 2 > more.csv", "more.csv"),
         ("rm prompt", "prompt"),
     ],
 )
@@ -52,4 +52,4 @@ def test_another_variable_is_refused(again):
 
 
 def test_a_log_a_new_key_new_times_and_the_runs_own_files_are_no_change(again):
-    assert again("true") == again("echo submitted > cron.log; touch rows.csv", MAPS_API_KEY="the second")
+    assert again("true") == again("echo submitted > cron.log; touch rows.csv new.csv", MAPS_API_KEY="the second")

@@ -85,8 +85,10 @@ def test_a_table_that_could_be_misread_is_refused(tmp_path, text, message):
         filled(tmp_path, "r.csv", text)
 
 
-def test_a_firm_named_total_is_data(tmp_path):
-    assert filled(tmp_path, "r.csv", "firm,wells\nEni,1\nTotal,5\n", "{firm}") == [["Eni"], ["Total"]]
+@pytest.mark.parametrize("cells", ["1 2 5", "0 0 0", "0 1 1", "v1 v2 v3"])
+def test_a_firm_named_total_is_data(tmp_path, cells):
+    text = "firm,mark\nEni,{}\nBP,{}\nTotal,{}\n".format(*cells.split())
+    assert filled(tmp_path, "r.csv", text, "{firm}") == [["Eni"], ["BP"], ["Total"]]
 
 
 def test_joined_files_give_the_rows_of_each(tmp_path):

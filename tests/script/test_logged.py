@@ -51,8 +51,8 @@ CASES = {  # A script, and its standard error.
 
 
 def submit(attempts, cluster):
-    options = ["--run-id", attempts.name[-30:]]
-    return attempts.scripts.submit(cluster, attempts.path, options=options, env=attempts.how()["env"])
+    options, env = ["--run-id", attempts.name[-30:]], attempts.how()["env"]
+    return attempts.scripts.submit(cluster, attempts.path, options=options, env=env, run=attempts.name)
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -17,6 +17,7 @@ from lookahead.core.job import MAX_ARGUMENTS
 
 _HINT = re.compile(r'sep=([^"\r\n])\s*')  # A first line for Excel.
 _TOTAL = re.compile(r"(?i)(grand |sub-?)?(totals?|sum|summe|gesamt|totale|totaal|合計|合计):?")
+_AMOUNT = re.compile(r"-?[$€£¥₹]? ?-?\d[\d.,' \xa0]*(?: \D{1,3}|[$€£¥₹%])?")
 _UNIT = re.compile(r"\([^\d()][^()]{0,11}\)|\[[^\d\"'\[\]][^\[\]]{0,11}\]")
 _NO_DELIMITER = "\0"  # No line has it.
 
@@ -103,8 +104,11 @@ def _adds_up(total: str, column: Sequence[str], point: str) -> bool:
     def number(cell: str) -> float:
         return float(re.sub(rf"[^-\d{point}]", "", cell).replace(point, ".")) if cell.strip() else 0.0
 
+    if not all(_AMOUNT.fullmatch(cell.strip()) for cell in (total, *column) if cell.strip()):
+        return False
     try:
-        return bool(total) and math.isclose(number(total), math.fsum(map(number, column)))
+        terms = list(filter(None, map(number, column)))
+        return bool(total and terms[1:]) and math.isclose(number(total), math.fsum(terms))
     except ValueError:
         return False
 

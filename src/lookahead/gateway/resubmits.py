@@ -66,6 +66,8 @@ def other_data(first: Iterable[Entry], again: Iterable[Entry], made: Iterable[Fi
         old, new = was.get(path), now.get(path)
         if _content(old) == _content(new) or _is_as_made(new, outputs.get(path)):
             continue
+        if new and not (old or new.data or new.is_in_parts):  # As a shell makes one for this command's own output.
+            continue
         has_grown = new and (not old or (not new.is_in_parts and (new.data or b"").startswith(old.data or b"")))
         *folders, name = path.split(b"/")
         ways = {*folders, b"*" + os.path.splitext(name)[1], *([name] if old else [])}
