@@ -44,7 +44,7 @@ def check(folder):
             must(cluster.do("start", "runner1"))
         graded.set()
         shown, output = cluster.ended("r"), cluster.ask("logs", "r").stdout
-    is_right = shown["state"] == "parked" or output == "['41', '42']\n"
+    is_right = (shown["state"], output) == ("parked", "") or output == "['41', '42']\n"
     return not is_right, f"expected both answers or a park; got {output!r}, {shown['state']} with {shown['exit_code']}"
 
 

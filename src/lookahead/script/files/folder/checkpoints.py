@@ -158,6 +158,8 @@ class Checkpoints:
     def use(self, *paths: str, changes: bool = False) -> None:
         """The script is about to look at these private paths, or it `changes` them."""
         self._restorer.before_use(paths)
+        if self._applied == len(self._notes):
+            self._restorer.refuse_lost(paths)
         look = NEVER
         if self._is_concluded and any(map(self._authorship.has_changed, paths)):
             look = ALWAYS if changes or self._commands or self._has_acted else IF_CHEAP

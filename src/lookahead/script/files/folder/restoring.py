@@ -13,6 +13,7 @@ from contextlib import suppress
 
 from lookahead.core.packs import MAX_RUN_BYTES
 from lookahead.script.files import raw, room
+from lookahead.script.files.earlier import is_within
 from lookahead.script.files.folder.changes import DATABASE, GONE, IN_PLACE, LEFT, LINK, LOST, MIXED, NEW, Change
 from lookahead.script.files.folder.saving import COMPANIONS, OpenFiles, content_of, extras_of
 from lookahead.workspace.chunks import Unavailable, digest_of
@@ -177,6 +178,12 @@ class Restorer:
                 continue  # The run knew it by the same name.
             if why and not raw.status(path, follow=False):
                 self._recorder.refuse(why.format(short))
+
+    def refuse_lost(self, paths: Sequence[str]) -> None:
+        """No checkpoint is left to bring what was not saved. Park before the script can print what it finds there."""
+        for lost, why in self._doubts.copy().items():
+            if why == _NOT_SAVED and any(is_within(path, (lost,)) for path in paths):
+                self._recorder.refuse(why.format(self._recorder.short(lost)))
 
     def conclude(self) -> None:
         """Replay has passed all checkpoints. Park if a path is not as the run had it."""
