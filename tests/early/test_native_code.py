@@ -65,6 +65,11 @@ def test_a_lookup_waits_for_a_brief_wait_in_c_beside_another_thread(world, packa
     world.same(package + thread + "ask('first')\nc_code.wait()\nprint(look('/state'))")
 
 
+def test_a_lookup_waits_for_the_first_read_in_c(world, package):
+    answer_by_first(world)
+    world.same(package + "r, w = os.pipe()\nos.write(w, b'.')\nask('first')\nc_code.take(r)\nprint(look('/state'))")
+
+
 UNCOUNTED = pytest.mark.xfail(raises=AssertionError, strict=False, reason="it shows only if the thread loses its core")
 
 

@@ -61,7 +61,7 @@ def has_waited_since(before: Reading, link: Link) -> bool:
     Then it cannot be told, and counts as a wait if the script has C code that names a way to wait.
     """
     thread, switches, harmless, reads = read(link)
-    if thread == before[0] and before[3] and reads > before[3] + 1:
+    if thread == before[0] and reads > before[3] + 1:  # Also if the count has only just begun.
         return True
     if thread == before[0] and switches == before[1]:
         return False
