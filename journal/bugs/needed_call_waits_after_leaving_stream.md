@@ -7,4 +7,4 @@
 - **Fix:** A local quota keeps one slot from guesses while a tool's answers are streams, or may be and none has come yet. A cluster
   has its reserve. Several left streams [cannot be provided for](../limits-of-quotas.md).
 - **Test:** `tests/session/test_finding_quotas.py`, `test_a_call_after_a_stream_that_was_left_does_not_wait_for_guesses`.
-- **Cost:** Such a run has one guess fewer in flight, and none under a quota of 2.
+- **Cost:** Such a run has one guess fewer in flight. A quota of 2 keeps no such slot, since it would have no guess.

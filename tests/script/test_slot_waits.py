@@ -243,6 +243,9 @@ async def main():
 
 began = time.time()
 asyncio.run(main()), post("release/a"), post("set")
+limits = {"poll": time.time() + 0.5}
+while time.time() < limits["poll"]:
+    post("set")
 print(time.time() - began > sum([1800, 1800]))
 """
 CANCELLED = """

@@ -222,7 +222,7 @@ def test_a_tool_that_has_used_a_socket_gives_way_to_the_request_that_it_waits_fo
         @tool(quota="box")
         def job():
             __import__("socket").create_connection(URL[7:].split(":")).close()
-            return begun.set() or asked.wait(120)
+            return begun.set() or asked.wait(20)
 
         begun, asked = (__import__("threading").Event() for _ in range(2))
         waiting = ThreadPoolExecutor().submit(job)

@@ -291,6 +291,25 @@ def test_aiohttp_requests_with_a_total_timeout_start_early(scripts):
     assert overlap(calls) >= 3
 
 
+@pytest.mark.xfail(
+    strict=False, reason="A long wait for the pool is excused by an estimate, which fails on busy cores."
+)
+def test_a_quota_times_out_no_request_of_a_large_aiohttp_batch(scripts, start_sim):
+    scripts.sim = start_sim(latency={"ask": 0.06})
+    rest = """import aiohttp, asyncio
+        async def ask(session, n):
+            async with session.post(URL, json={"messages": [user(str(n))]}, headers=KEY) as response:
+                await response.read()
+        async def main():
+            options = {"connector": aiohttp.TCPConnector(limit=3), "timeout": aiohttp.ClientTimeout(26)}
+            async with aiohttp.ClientSession(**options) as session:
+                await asyncio.gather(*(ask(session, n) for n in range(1100)))
+        asyncio.run(main())
+    """
+    path = script_with(scripts, "urllib", rest)
+    assert scripts.ahead(path, options=[*CHAT, "--quota", "model=1", "--sequential"]).code == 0
+
+
 def test_a_long_wait_for_aiohttps_pool_is_excused_like_its_last_part(monkeypatch):
     """Each of 1,000 requests ahead had the pool for a second, and waited half of that for a slot."""
     monkeypatch.setattr(places, "monotonic", lambda: now)

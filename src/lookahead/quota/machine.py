@@ -366,7 +366,8 @@ class Quota(Generic[H]):
         self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
         passed_over: list[H] = []
         self._review_shelf(now)
-        reserve = max(self.limit.reserve, self.drains and self.limit.goal is None and any(self.streams.values()))
+        has_spare = self.drains and self.limit.goal is None and slots > 2  # One is the seat, and one for guesses.
+        reserve = max(self.limit.reserve, has_spare and any(self.streams.values()))
         while self._may_guess() and self._committed() < slots - reserve and self._paced_to < now:
             if len(todo) >= last:
                 self._is_rationed = True

@@ -104,7 +104,7 @@ class Deadlines:
 
         strand = self._steps.strands.current()
         set_at = self._set_at(decisions, strand.looks) or self._set_at(decisions, self._latest)
-        since = set_at or self._first or 0.0
+        since = set_at or self._last_start(strand.looks) or self._last_start(self._latest) or self._first or 0.0
         self.are_any, self.is_at_stake = True, self._may_have_lost(since)
         if decisions.is_timeout and set_at:
             strand.deadline = set_at, monotonic()
@@ -124,6 +124,13 @@ class Deadlines:
                 for name in decisions_at(places).kept_as & decisions.compared_with:
                     latest[name] = max(at, latest.get(name, at))
         return min(latest.values(), default=None)
+
+    def _last_start(self, looks: dict[tuple[origin.Place, ...], float]) -> float | None:
+        """Return the time of the latest reading that decides nothing, and so may have set a deadline."""
+        from lookahead.script.boundary.comparisons import decisions_at
+
+        with self._steps.quiet:
+            return max((at for places, at in looks.copy().items() if not decisions_at(places).are_any), default=None)
 
     def _may_have_lost(self, since: float) -> bool:
         if monotonic() - since < _LEAST:

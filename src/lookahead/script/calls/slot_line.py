@@ -107,7 +107,7 @@ class Line:
         for slot in list(self.holders):
             if slot.rank < rank and not slot.has_sent and slot.gives_way_at_once():
                 slot.give_way()
-        return [*staying, *islice(self.holders, 1)]
+        return [*(slot for slot in self._front() if slot.key), *staying, *islice(self.holders, 1)]
 
     def _watch(self) -> None:
         blocked: dict[Slot, float] = {}  # Since when.
