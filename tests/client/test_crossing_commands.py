@@ -1,10 +1,14 @@
 """Commands on a run that looks stopped and is not, and commands that come twice."""
 
+import asyncio
 import sys
 import threading
+import time
 import uuid
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 from urllib.parse import quote
 
 import httpx
@@ -15,7 +19,9 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.client import Conflict
 from lookahead.core import config
+from lookahead.gateway.actors import Actors
 from lookahead.script.children.leftovers import birth
+from lookahead.store.base import Run
 
 HEAD = """
 import os, subprocess, sys, urllib.request
@@ -157,27 +163,19 @@ def test_no_retry_passes_over_what_a_run_did_after_its_first_retry(place):
     assert [client.wait(client.retry(run, mended)).code for _ in range(2)] == [0, 0] and place.seen["/pay/a"] == 1
 
 
-@CLUSTER
-def test_no_gateway_retries_a_run_that_has_only_just_been_cancelled_amid_a_side_effect(place):
-    place.submit("send('held/pay', b'1')", "abcdef")
-    wait_until(lambda: len(place.seen) == 6)
-    loaded, made = config.load(place.cluster.config), []
+def test_a_sender_that_has_yet_to_report_a_cancelled_run_holds_back_its_retry():
+    store, queue = AsyncMock(), AsyncMock()
+    store.unheard.return_value, store.open_intents.return_value, queue.owner.return_value = {}, [1], "gateway2/a"
+    store.run.side_effect = lambda run: Run(run, "a.py", (), "cancelled", 1, 0.0, time.time())
+    report = SimpleNamespace(term=1, finishing=[])
+    peers = SimpleNamespace(members=[SimpleNamespace(boot="gateway2/a", state="live", term=1, report=report)])
 
-    def cancel_and_retry(run, gateway):
-        client = Client(loaded._replace(nodes=(gateway,)))
-        client.cancel(run)
-        try:
-            made.append(client.retry(run))
-        except Conflict:
-            made.append(None)
+    async def retry_before_its_heartbeat():
+        asyncio.get_running_loop().call_later(1, report.finishing.append, "a")
+        await Actors(store, queue, peers, None, lambda run: False).require_none("a", "retried")
 
-    tasks = [(f"{place.name}.{number}", gateway) for number in range(1, 7) for gateway in loaded.of_role("gateway")]
-    threads = [threading.Thread(target=cancel_and_retry, args=task) for task in tasks]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-    assert made == [None] * len(tasks)
+    with pytest.raises(Conflict, match="gateway2 has not said"):
+        asyncio.run(retry_before_its_heartbeat())
 
 
 @LOCAL
