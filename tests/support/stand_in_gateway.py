@@ -62,7 +62,11 @@ class Attempt:
         self.gateway.channel.send(Envelope(self.assign.run, self.assign.epoch, message))
 
     async def first(self, *kinds):
-        return (await self.gateway.until(lambda: self.of(*kinds)))[0]
+        try:
+            return (await self.gateway.until(lambda: self.of(*kinds)))[0]
+        except TimeoutError as error:
+            error.add_note(f"The runner had said: {self.messages[-20:]}")
+            raise
 
     async def line(self):
         await self.gateway.until(lambda: "\n" in self.text() or self.of(Exit, Ended, Park))
