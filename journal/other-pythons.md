@@ -1,11 +1,16 @@
 # The tests on Python 3.12 and 3.13
 
-A shuffled sample of the tests that need no cluster was run: 674 on 3.12.1, and 649 on 3.13.0. The whole suite was not.
-It found two bugs on 3.13, both mended: [a timer](bugs/as_completed_timer_on_3_13.md) and [work on dataclasses](bugs/dataclass_work_refused_on_3_13.md).
-conda-forge's build of 3.12.1 showed [one more](bugs/old_conda_python_lacks_calls.md).
+All tests but the tier `clusters` were run once on each, on an overloaded machine. On 3.12.1, 5,280 passed and 17 failed. On 3.13.0, 5,354 passed and 18 failed.
+Those that had failed were then mended or explained one by one, and the whole was not run again.
 
-Six cases of `tests/script/test_unmarked_work.py` still fail on both versions, and a seventh on 3.13. None shows a wrong value.
-
-- Five expect Python 3.11's choice of the values that are saved for a resume. Later versions have no trap on addresses, and give `None` a constant hash.
-- One expects other words for a refusal.
-- On 3.13, work that seeds `random.Random` with a string breaks its seal, so the script computes it.
+| Failure | Outcome |
+|---|---|
+| [A timer](bugs/as_completed_timer_on_3_13.md) and [work on dataclasses](bugs/dataclass_work_refused_on_3_13.md), in an earlier sample | Fixed |
+| [Output after a library's thread](bugs/output_unchecked_after_librarys_thread.md), a wrong answer | Fixed |
+| [A warning of the runtime's](bugs/iterator_result_warns_on_3_12.md) | Fixed |
+| A SQLite converter that makes a dataclass parked a resume on 3.13, whose dataclasses use `reprlib` | Fixed |
+| [Deep recursion of a tool](bugs/tools_recurse_less_on_3_12_1.md), and [conda's 3.12.1](bugs/old_conda_python_lacks_calls.md) | Open |
+| Seven cases of `test_unmarked_work.py` expect 3.11's choice of the work that is saved, or its words | They are skipped or expect other words on later versions. None shows a wrong value. |
+| Two tests on 3.13 got no early call in time | Not traced. The load average was over 100. |
+| One run of a fault campaign on 3.12 parked at a command's files | Not traced to the version |
+| The rest | They failed on 3.11 too, at that commit |

@@ -125,6 +125,8 @@ ADOPTED = {
 
 @pytest.mark.parametrize("source", ADOPTED)
 def test_plain_computing_is_adopted(trial, source):
+    if "Random(t)" in source and sys.version_info >= (3, 13):
+        pytest.skip("to seed with a string imports a module there, so the script does that work itself")
     assert trial(returning(source), shown=ADOPTED[source]) == "adopted"
 
 

@@ -26,7 +26,7 @@ _ONLY_COMPUTE = frozenset(
     """abc array ast base64 binascii bisect builtins bz2 calendar cmath codecs collections copy dataclasses datetime
     decimal difflib enum fnmatch fractions functools gzip hashlib heapq hmac html io ipaddress itertools json locale
     lzma marshal math numbers operator pathlib pickle re sqlite3 statistics string struct textwrap time types typing
-    unicodedata uuid zlib zoneinfo""".split()
+    reprlib unicodedata uuid zlib zoneinfo""".split()
 )
 _HAVE_CONSTANT_OBJECTS = frozenset({"abc", "collections", "json", "operator", "struct"})
 _ACTING_NAMES = frozenset(
