@@ -11,6 +11,7 @@ import pytest
 from support.clusters import running_cluster
 from support.scripts import TOOLS
 from support.waiting import wait_until
+from transport.holding_server import HoldingServer
 
 from lookahead import Client
 from lookahead.store.base import Kind
@@ -65,6 +66,16 @@ with tempfile.NamedTemporaryFile("w") as file:
     print("second after ", end="", file=file, flush=True)
     answer = ask("first")
     print(ask(open(file.name).read() + answer))
+"""
+ALERTS_ONLY_IN_A_TRYOUT = """
+import logging.handlers, sys
+from agent_tools import ask
+from lookahead.core import marks
+logging.getLogger().addHandler(logging.handlers.HTTPHandler(sys.argv[1], "/alert", "POST"))
+answer = ask("first")
+if marks.runtime.steps.is_tryout:  # As a thread does that gets further there than in the script that is held.
+    logging.error("alert")
+print(ask("second after " + answer))
 """
 REPEATS_UNTIL_TOLD = """
 import itertools, os, sys
@@ -164,6 +175,14 @@ def test_a_runner_that_is_told_to_stop_hands_over_a_script_before_its_next_call(
     count, log = run.finish().count("notify"), run.sim.log(run.name)
     assert [call["args"]["text"] for call in log if call["tool"] == "notify"] == [*map(str, range(count))]
     assert sum(call["args"].get("prompt") == "first" for call in log) == 1 and run.runners()[-1] != runner
+
+
+def test_a_tryout_sends_no_log_record(cluster, begin):
+    with HoldingServer() as server:
+        (run := begin(ALERTS_ONLY_IN_A_TRYOUT, server.url.removeprefix("http://"))).await_call()
+        runner = run.stop_runner()
+        assert run.finish() == ["ask", "ask"] and not server.events
+        await_exit(cluster, runner)
 
 
 def test_a_runner_that_is_told_to_stop_lets_a_command_end(cluster, begin, tmp_path):

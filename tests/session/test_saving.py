@@ -1,9 +1,11 @@
 """What a session saves, in which order, and what a later attempt makes of it."""
 
+import asyncio
+
 import pytest
 from support.waiting import until
 
-from lookahead.core.messages import Exit, Granted, Leave, Output, Park, Trail, TrailKept
+from lookahead.core.messages import Exit, Granted, Head, Leave, Output, Park, Part, Put, Trail, TrailKept
 from lookahead.store.base import Kind
 
 EFFECT = "effect.1.0"
@@ -50,6 +52,24 @@ async def test_a_side_effect_outlives_its_script_and_is_sent_once(attempt, new_h
     sim.release()
     assert (await second.result(EFFECT))[0].head.status == 200
     assert len(sim.log()) == 1
+
+
+@pytest.mark.parametrize("is_cut", [True, False])
+async def test_no_call_starts_while_a_side_effects_stream_may_be_cut(attempt, sim, run, is_cut):
+    first, is_known = await attempt(), asyncio.Event()
+    first.need(EFFECT, effect=True, own=True)
+    await first.hears(Granted)
+    first.tell(Put(Part(EFFECT, 0, b"session 1", False, Head(200, "OK", ()))))
+    await first.session.flushed()
+    second = await attempt(orphan=lambda key, epoch: is_known.wait())
+    second.need(EFFECT, effect=True), second.need("left"), second.need("next"), second.tell(Leave("left"))
+    assert not second.session.flights
+    if not is_cut:
+        first.tell(Put(Part(EFFECT, 1, b"", True)))
+        await first.session.flushed()
+    is_known.set()
+    await (second.hears(Park) if is_cut else second.result("next"))
+    assert len(sim.log(run)) == (not is_cut)
 
 
 @pytest.mark.parametrize("own", [True, False])

@@ -27,6 +27,10 @@ class _Handler(BaseHTTPRequestHandler):
             self.wfile.write(CHUNKED + chunk(b"one\n" if route == "stream" else b": ping\r\n\r\n"))
             if not server.holds or self.await_event(f"release/{name}", name):
                 self.wfile.write(chunk(b"two\n") + chunk(b""))
+        elif route in ("events", "lines"):
+            self.feed(name, b"text/event-stream" if route == "events" else b"application/json")
+        elif route == "has":
+            self.wfile.write(reply(str(name in server.events).encode()))
         elif route == "ticks":
             self.wfile.write(CHUNKED)
             while not select.select([self.connection], [], [], 0.5)[0]:
@@ -35,6 +39,20 @@ class _Handler(BaseHTTPRequestHandler):
             self.wfile.write(reply(b"answered"))
 
     do_GET = do_POST = serve
+
+    def feed(self, name, kind):
+        """Tell of each later event `NAME/...`, and end with `NAME/end`."""
+        events, told = self.server.events, len(self.server.events)
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nContent-Type: %s\r\n\r\n" % kind)
+        while not select.select([self.connection], [], [], 0.01)[0]:
+            for event in events[told:]:
+                told += 1
+                if event.startswith(f"{name}/"):
+                    self.wfile.write(chunk(f"data: {event}\n\n".encode()))
+            if f"{name}/end" in events[:told]:
+                self.wfile.write(chunk(b""))
+                return
+        self.server.add(f"hung-up/{name}")
 
     def await_event(self, event, name):
         """False if the client hangs up first, which is the event `hung-up/NAME`."""

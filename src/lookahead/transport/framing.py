@@ -59,6 +59,10 @@ def is_chunked(headers: Headers) -> bool:
     return header(headers, "transfer-encoding").lower().endswith("chunked")
 
 
+def has_events(head: Head) -> bool:
+    return "text/event-stream" in header(head.headers, "content-type")
+
+
 def body_length(method: str, head: Head) -> int | None:
     """The size of a response's body, if its head tells."""
     return 0 if method == "HEAD" or head.status in (204, 304) else declared_length(head.headers)

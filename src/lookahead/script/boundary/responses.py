@@ -40,6 +40,7 @@ from lookahead.script.calls import idle_slots
 from lookahead.script.calls.interrupts import PART
 from lookahead.script.calls.slot_line import lines
 from lookahead.script.liaison import InLane
+from lookahead.script.ordering.waits import is_wait
 from lookahead.script.replay import parks, verdicts
 from lookahead.script.replay.steps import Visit
 from lookahead.script.threads import tasks
@@ -173,6 +174,8 @@ class Response:
         self._effect = _effect_around(self._steps) if step.write and not self._may_repeat else 0
         self._timeout, self._began = request.read_timeout, monotonic()
         self._taken = 0  # Parts.
+        self._quota, self._writes_before = call.quota, self._steps.journal.ledger.writes
+        self._open_head: Head | None = None  # That of a lookup's answer with no length, which may be a feed.
         self._lock, self._is_given_up, self._is_over = RLock(), False, False
         self._reader: int | None = get_ident()  # The thread that is waiting in here.
         self._line = line if (line := transport.line.get()) and not line.on_give_up else None
@@ -232,6 +235,7 @@ class Response:
         self._reader = get_ident()
         if not self._is_first:
             parts.waits.goes_on()
+        asked_at = monotonic()
         try:
             part = parts.interrupts.wait(scope, PART, self._next_part)
         except _GivenUp:
@@ -246,6 +250,8 @@ class Response:
         self._taken += 1
         if part.data and not _is_ping(self._request, part.data):
             parts.liaison.unread.discard(self._step.number)
+        if self._tells_of_event(part, monotonic() - asked_at):
+            parts.waits.happens()
         self._check(part)
         if part.last:
             self._is_over = not framing.is_cut_for_size(part)
@@ -262,6 +268,16 @@ class Response:
         if part.last:
             parts.files.mark()
         return part
+
+    def _tells_of_event(self, part: Part, waited: float) -> bool:
+        """Whether this part may say that something has happened, so that no later lookup may be older than it."""
+        request = self._request
+        if part.head and is_lookup_key(self._step.key) and not framing.header(part.head.headers, "content-length"):
+            self._open_head = None if asks_model(request, self._quota) else part.head
+        if not self._open_head or _is_ping(request, part.data):
+            return False
+        follows_write = self._steps.journal.ledger.writes != self._writes_before
+        return framing.has_events(self._open_head) or (not part.head and (follows_write or is_wait(waited)))
 
     def _keep_the_time(self) -> None:
         """The request may hold a clock reading. Once its answer is taken, a resume has to read the same time.

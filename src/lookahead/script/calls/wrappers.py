@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from sys import is_finalizing
 from time import monotonic
 from types import CoroutineType, GeneratorType
 
@@ -117,7 +118,9 @@ def _generate(body: Body, made: Any, guard: _Guard) -> Any:
             try:
                 advance, sent = made.send, (yield value)
             except GeneratorExit:
-                if body.state != SKIPPING or body.to_restore:
+                if is_finalizing():  # The record has ended, and `sys` is being taken apart.
+                    made.close()
+                elif body.state != SKIPPING or body.to_restore:
                     _run(body, made.close, RETURNED)
                 raise
             except BaseException as error:

@@ -39,6 +39,11 @@ if TYPE_CHECKING:
     from lookahead.script.threads.strands import Strands
 
 _AGAIN = 10**9  # Added to the end of a request's key, it gives one that no other call has.
+_ASTRAY = (
+    "replay diverged from the record: it has come to a new side effect, {now.shown}, and no thread or task has come to "
+    "{was.shown}, which the run made at {was.line}. Restore the script and its inputs, then resume. If that call is "
+    "only late, settle this as not done to go on."
+)
 
 
 class Steps(Position):
@@ -78,6 +83,10 @@ class Steps(Position):
     def is_in_idempotent_tool(self) -> bool:
         """Tell whether this thread is working for a tool whose steps may be repeated."""
         return any(body.tool.idempotent for body in self.bodies())
+
+    def drops_telemetry(self) -> bool:
+        """Tell whether another attempt has sent, or is to send, what this one would say about itself here."""
+        return self.is_trial or self.is_tryout or self.expects_steps()
 
     def forbid_skip(self, why: str) -> None:
         """Say that replay cannot skip the tools in progress, since each of them `why`."""
@@ -159,9 +168,27 @@ class Visit:
 
     def await_others(self) -> Iterator[Any]:
         """Yield until it is known whether the step is new, and if it is, until other threads have replayed theirs."""
+        if self.scope.earlier:
+            yield from self._await_own_scope()
+        if self.step.write and self.steps.is_resumed and not self.has_record():
+            yield from self._await_recorded_effects()
+
+    def _await_recorded_effects(self) -> Iterator[Any]:
+        """No recorded side effect can depend on a new one. So if one does not come first, replay has gone astray."""
+        steps = self.steps
+        scope: Scope | None = self.scope
+        while scope:
+            if scope.turns and (left := scope.turns.effects_left()):
+                key = f"awaited.{left[-1].number}"
+                if not steps.settled.is_allowed(key):
+                    left = yield from scope.turns.await_effects(steps.strands, steps.order)
+                    if left:
+                        steps.park(_ASTRAY.format(was=left[0], now=self.step), self.step.line, key)
+            scope = scope.parent
+
+    def _await_own_scope(self) -> Iterator[Any]:
         steps, scope, step = self.steps, self.scope, self.step
-        if not scope.earlier:
-            return
+        assert scope.earlier
         if scope.turns and not step.ordered:
             try:
                 yield from scope.turns.await_others(step, steps.strands)

@@ -2,20 +2,24 @@
 
 from __future__ import annotations
 
-from time import monotonic
+from time import monotonic, process_time
 
 from lookahead.record.past import Diverged
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Generator, Iterator
     from typing import Any
 
     from lookahead.record.past import Earlier
+    from lookahead.record.trail import Step
+    from lookahead.script.threads.order import Order
     from lookahead.script.threads.strands import Strands
 
 _PATIENCE = 10.0  # Seconds that a thread waits for the others to replay their share, while none of them sleeps.
 _CLAIM = 1.5  # The same, for the strand that made a call to come for it, before another may take its place.
+_TICKS_A_LOOK = 20  # So that looking does not pass for work.
+_LONGEST_WORK = 600.0  # The patience while the process computes.
 
 
 class Turns:
@@ -25,6 +29,7 @@ class Turns:
         self._earlier = earlier
         self._makers = {name: {inner.step.strand for inner in steps} for name, steps in earlier.loose.items()}
         self._is_reshuffled = False  # The script shares out its work in a way that strands do not follow.
+        self._may_have_effects = True
 
     def has(self, step: Any) -> bool:
         """Whether an equal step is among those that are left."""
@@ -63,6 +68,28 @@ class Turns:
             elif monotonic() > since + _PATIENCE:
                 raise Diverged(others[0].step, step)
             yield
+
+    def effects_left(self) -> list[Step]:
+        """Return the recorded steps of other strands that made side effects, and that replay has yet to come to."""
+        left = self._earlier.left() if self._may_have_effects else []
+        effects = [inner.step for inner in left if not inner.step.ordered and inner.wrote()]
+        self._may_have_effects = bool(effects)
+        return sorted(effects, key=lambda step: step.number)
+
+    def await_effects(self, strands: Strands, order: Order) -> Generator[None, None, list[Step]]:
+        """Yield until no effects are left, or else return those that are not coming."""
+        count, began, since, cpu = 0, 0.0, 0.0, 0.0
+        while effects := self.effects_left():
+            is_one_asleep = not strands.asleep.isdisjoint(step.strand for step in effects)
+            if len(effects) != count or is_one_asleep or order.is_on_its_way():
+                count, began, since, cpu = len(effects), monotonic(), monotonic(), process_time()
+            elif monotonic() > since + _PATIENCE:
+                if process_time() - cpu < _PATIENCE / 4 or monotonic() > began + _LONGEST_WORK:
+                    break
+                since, cpu = monotonic(), process_time()
+            for _ in range(_TICKS_A_LOOK):
+                yield
+        return effects
 
     def _own(self, step: Any, strand: int) -> Earlier | None:
         steps = list(self._earlier.loose.get((step.name, step.asked), ()))

@@ -147,6 +147,21 @@ class Order:
 
         return ticks()
 
+    def wake_librarys_timer(
+        self, wait: tuple[object, ...], strand: Strand, seconds: float
+    ) -> Generator[Bell, None, None]:
+        """As `wake_timer`, but one that is not on record is never held back, since earlier releases noted none."""
+        if is_recorded := wait in self._due:
+            self._set_until[wait] = monotonic() + seconds
+
+        def ticks() -> Generator[Bell, None, None]:
+            if is_recorded:
+                yield from self._wake(wait, False, strand, True, True, is_idle=True)
+            elif self.is_over and not self._ticks.holds_back(wait, strand.name):
+                self._note(wait, strand, is_news=False)
+
+        return ticks()
+
     def await_start(self, strand: Strand, may_be_unrecorded: bool) -> Iterator[Bell]:
         """A job is about to begin, and may read what the others change, such as a counter, before its first call."""
         if (wait := (0, strand.name, START)) in self._due:

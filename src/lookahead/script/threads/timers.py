@@ -10,6 +10,7 @@ from _weakref import ref
 from contextvars import copy_context
 from functools import partial
 from time import monotonic
+from zlib import crc32
 
 from lookahead.process.origin import is_users, place, users_frame
 from lookahead.script.boundary import awaited, stalls
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
     from lookahead.script.threads.strands import Strand
 
 _STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
+_SHORTEST_OF_LIBRARY = 0.5  # Seconds. A library's shorter timeouts pace its loops, and replay must not wait them out.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
 
 
@@ -65,12 +67,21 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         maker = "" if steps.detached or scope.is_unrecorded else _maker(sys._getframe(2), strand.is_task)
         is_new = not (maker or steps.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
-        if not (maker and callable(callback)):
+        seconds = when - loop.time()
+        if maker and callable(callback):
+            number = strand.next("timer" if is_new else "sleep", scope.number, False)
+            wait = scope.number, strand.name, *["timer"] * is_new, number
+            ticks = steps.order.wake_timer(wait, strand, seconds, maker != "sleep", is_new)
+        elif is_new and strand.is_task and not in_own_transport.get() and stalls.is_timeout(callback, bool):
+            function = _library_function(sys._getframe(2))
+            number = strand.next("timeout", function, scope.number)
+            if seconds < _SHORTEST_OF_LIBRARY:
+                return call_at(loop, when, callback, *args, context=context)
+            wait = scope.number, strand.name, "timeout", function, number
+            ticks = steps.order.wake_librarys_timer(wait, strand, seconds)
+        else:
             return call_at(loop, when, callback, *args, context=context)
-        number = strand.next("timer" if is_new else "sleep", scope.number, False)
-        wait = scope.number, strand.name, *["timer"] * is_new, number
-        ticks = steps.order.wake_timer(wait, strand, when - loop.time(), maker != "sleep", is_new)
-        may_cancel = (frame := users_frame()) and "cancel" in frame.f_code.co_names
+        may_cancel = maker and (frame := users_frame()) and "cancel" in frame.f_code.co_names
 
         def ring() -> None:
             waits.happens()
@@ -154,6 +165,13 @@ def in_turn(
 def is_scripts(frame: FrameType, strand: Strand) -> bool:
     """Whether this frame works for the script itself, through at most asyncio and the libraries that wrap it."""
     return bool(_maker(frame, strand.is_task, _GO_BETWEENS))
+
+
+def _library_function(frame: FrameType | None) -> int:
+    """Name the function that sets a timer. Each counts its own, so one that sets more on replay shifts no other's."""
+    while frame and str(frame.f_globals.get("__name__")).startswith((*_GO_BETWEENS, _STAND_INS)):
+        frame = frame.f_back
+    return crc32(frame.f_code.co_qualname.encode()) if frame else 0
 
 
 def _maker(frame: FrameType | None, is_task: bool, packages: tuple[str, ...] = ("asyncio.",)) -> str:

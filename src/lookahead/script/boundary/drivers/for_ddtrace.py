@@ -16,7 +16,7 @@ def adapt(port: Port, module: Any) -> None:
     @port.around(module.NativeWriter, "_send_payload")
     def _(real: Hook, *args: Any, **kwargs: Any) -> Any:
         """A replay drops its traces."""
-        if port.steps.root.replaying:
+        if port.steps.drops_telemetry():
             return None
         with port.aside():
             return real(*args, **kwargs)

@@ -19,7 +19,7 @@ def adapt(port: Port, handlers: Any) -> None:
     @port.around(handlers.SocketHandler, "emit")
     @port.around(handlers.SysLogHandler, "emit")
     def _(real: Hook, handler: Any, record: Any) -> None:
-        if not (port.steps.root.replaying or port.steps.is_trial):
+        if not port.steps.drops_telemetry():
             real(handler, record)
 
     sent = Counter(word[0] for word in port.steps.facts.all(facts.LOG_REQUEST))
@@ -44,6 +44,8 @@ def adapt(port: Port, handlers: Any) -> None:
         source = f"{place} {record.msg[:200]!r}" if type(record.msg) is str else place
         # A record has the time that it had before, also if its text holds the process id, or a buffer has held it.
         moment = f"{place} {record.lineno} {record.created}"
+        if port.steps.is_tryout:  # Its note would not be saved.
+            return
         if moment in moments:
             sent[moments[moment]] -= 1
         elif port.steps.is_trial or (sent[source] > 0 and (port.steps.is_resuming or port.steps.root.replaying)):
