@@ -16,6 +16,7 @@ LISTENS = """
         is_open.set()
         for line in feed:
             heard.extend(line.split()[1:]), has_heard.set()
+        has_heard.set()
     heard, is_open, has_heard = [], threading.Event(), threading.Event()
     (listener := threading.Thread(target=listen)).start()
     is_open.wait(), {begin}, crash(), listener.join(), print(len(heard))
