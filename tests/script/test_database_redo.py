@@ -243,3 +243,12 @@ def test_a_pipeline_with_a_commit_of_its_own_is_left_to_the_fence(trial):  # noq
     """
     (run := trial("psycopg", source)).crash()
     assert "a pipeline of psycopg" in run.parks() and run.rows() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that these would be the same again.")
+@pytest.mark.parametrize(
+    ("driver", "statement"), [("pymysql", "update stamped set n = 2"), ("psycopg", "update stamped set at = now()")]
+)
+def test_an_open_update_that_nobody_has_overtaken_resumes_unaided(trial, driver, statement):  # noqa: F811
+    run = crashed(trial, driver, STAMPED, [statement])
+    run.attempts.finish(env=run.env)
