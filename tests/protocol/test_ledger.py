@@ -52,6 +52,23 @@ def test_the_stored_ledger_covers_every_call_in_flight(seed):
     assert len(finished) == 200 and not stored
 
 
+def test_a_gateways_own_bound_goes_once_runners_send_its_calls():
+    async def write(bounds):
+        return not written.append(dict(bounds))
+
+    async def scenario():
+        keeping = asyncio.create_task((ledger := Ledger()).keep(lambda: ["model"], write))
+        for place in OWN, "runner":
+            ledger.take(place, ("model", place), bool)
+            await asyncio.sleep(0.5)
+            ledger.give_back(place, ("model", place))
+        keeping.cancel()
+
+    written = []
+    run_virtually(scenario())
+    assert written[-1] == {("model", "runner"): 1}
+
+
 def lost(state):
     return Member("lost", state, 1, 1, {"slots:model": 50}, Report("gateway1", Process.current(), {}))
 

@@ -45,6 +45,9 @@ class Ledger:
         """Count a call that has its slot, and `start` it as soon as the store's ledger covers it."""
         self._used[entry] += 1
         self._peaks[entry] = max(self._peaks[entry], self._used[entry])
+        if self._bounds[own := (entry[0], OWN)] and not self._used[own]:  # Runners have taken over from this gateway.
+            del self._bounds[own], self._peaks[own]
+            self._stirred.set()
         if self._used[entry] <= self._bounds[entry]:
             start()
         else:

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
     from lookahead.script.boundary.comparisons import Decisions
 
 _LEAST = 0.5  # Seconds. Any run may be so much later than another.
-_AT_ONCE = 0.25
+_AT_ONCE, _PATIENCE = 0.25, 1.0
 _MOST_LEVELS = 3  # Of the functions through which a reading may be returned before it is kept.
 _REASON = (
     "a deadline by the clock has passed here, and may not have without the {:.1f} s that the script lost to a quota, a "
@@ -79,8 +79,7 @@ class Deadlines:
         seconds = now - min((call.needed for call in calls), default=now)
         if seconds < _LEAST or DEADLINE in self._steps.settled or stalls.is_amid_message(sys._getframe()):
             return
-        is_read = not any(call.is_effect for call in calls)  # `overdue` has the stalls of the others.
-        stalled = stalls.Question(gateway, seconds * (is_read and stalls.is_in_doubt(gateway, seconds)), calls).wait()
+        stalled = self._ask(seconds, calls)
         if (lost := stalled + slot_waits.lost(calls, now)) >= _LEAST:
             self._steps.park(_CUT_SHORT.format(lost), origin.line(), DEADLINE)
 
@@ -139,11 +138,21 @@ class Deadlines:
         has_waited = link.waiting or link.inboxes or max(link.waited_long_at, link.slot_waits.last_began) > since
         return bool(has_waited) or since <= self._restart[0] or transfers.any_since(since)
 
+    def _ask(self, seconds: float, calls: list[slot_waits.Times]) -> float:
+        """Learn how long these calls have waited, and return how many of the last `seconds` a stall may have taken.
+
+        The stall of an open side effect is left to `overdue`, whose park lets an operator leave a retry out.
+        """
+        gateway = self._gateway
+        if not gateway.is_local and any(call.is_effect and call.key in gateway.link.inboxes for call in calls):
+            return stalls.Question(gateway, 0.0, calls).wait(monotonic() + _PATIENCE)
+        return stalls.Question(gateway, seconds * stalls.is_in_doubt(gateway, seconds), calls).wait()
+
     def _lost(self, since: float) -> float:
         """Return the most that the runtime can have cost this strand since then, or the run if it has made no call."""
         gateway, seconds = self._gateway, monotonic() - since
         covered = gateway.link.slot_waits.covered
         calls = covered(self._steps.strands.current().name, since) or covered(0, since)
-        stalled = stalls.Question(gateway, seconds * stalls.is_in_doubt(gateway, seconds), calls).wait()
+        stalled = self._ask(seconds, calls)
         restart = self._restart[1] if since <= self._restart[0] else 0.0
         return min(seconds, stalled + restart + transfers.seconds_since(since) + slot_waits.lost(calls, since))

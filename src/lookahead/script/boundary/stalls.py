@@ -101,10 +101,10 @@ class Question:
     def is_answered(self) -> bool:
         return bool(self._inbox or self._gateway.steps.detached)
 
-    def wait(self) -> float:
+    def wait(self, until: float | None = None) -> float:
         """Wait for the answer, and close it."""
         try:
-            self._gateway.link.wait(self.is_answered)
+            self._gateway.link.wait(self.is_answered, until)
         finally:
             owed = self.close()
         return owed
