@@ -40,7 +40,7 @@ print(got)
         lab.on_prompt = lambda prompt: threading.Thread(target=kill).start() if prompt == "mine" else time.sleep(1)
         need((first := lab.run()).code == -9, first)
         lab.on_prompt = lambda _: None
-        time.sleep(1)
+        lab.await_end()
         theirs = [] if CONTROL else json.loads(lab.python(ME="theirs").out)
         second = lab.run()
         need(second.code in (0, 75), second)

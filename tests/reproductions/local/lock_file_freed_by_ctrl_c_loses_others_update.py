@@ -19,7 +19,7 @@ finally:
 """)
 (lab.folder / "state").touch(), lab.stop_at("mine", signal.SIGINT)
 need((first := lab.run()).code == -2, first)
-time.sleep(1)
+lab.await_end()
 need(lab.python(ME="theirs").code == 0)
 print(lab.run(), repr(got := (lab.folder / "state").read_text()))
 sys.exit(int("theirs" not in got))
