@@ -73,7 +73,7 @@ def test_what_a_failed_rotation_left_does_not_undo_one_on_another_machine(tmp_pa
 
 def test_a_script_does_not_see_the_new_secret_in_a_folder_that_it_can_write(scripts, tmp_path):
     (folder := tmp_path / "cluster").mkdir()
-    with running_cluster(folder, "--gateways=1", "--runners=1") as cluster:
+    with running_cluster(folder, "--gateways=1", "--runners=1", "--trust-scripts") as cluster:
         layout.stage_secret(load(cluster.config))  # As a rotation leaves it that was cut short.
         Client(cluster.config).submit(scripts.write(COLLECTS), [str(folder), str(tmp_path / "end")], run_id="r")
         wait_until((folder / "seen").exists)
