@@ -120,6 +120,32 @@ def test_a_resume_parks_rather_than_lose_a_feeds_events(run, server, route, begi
     assert outcome.code == PARKED and "stream of events was cut off" in outcome.stderr, outcome.stdout
 
 
+def test_a_stream_of_events_that_is_read_whole_is_asked_again(run, server):
+    source = """
+        feed = urllib.request.urlopen(URL + "/stream/a")
+        start = feed.readline()
+        crash(), print(start + feed.read())
+    """
+    run(source, *MARKS, "--sequential", is_first=True)
+    server.holds = False
+    assert run(source, *MARKS, "--sequential").stdout == "b'one\\ntwo\\n'\n"
+
+
+@pytest.mark.parametrize(("method", "copies"), [("read", 1), ("readline", 2)])
+def test_only_a_stream_that_is_left_unfinished_makes_early_lookups_stale(run, server, method, copies):
+    source = f"""
+        from lookahead.script.ordering import waits
+        waits._BLOCKED = 10  # No stall of the machine counts.
+        urllib.request.urlopen(URL + "/await/release/a").read()
+        urllib.request.urlopen(URL + "/stream/b").{method}()
+        urllib.request.urlopen(URL + "/later").read()
+    """
+    add_later(server, "later", 0, "release/a")
+    if method == "read":
+        add_later(server, "later", 2, "release/b")
+    assert run(source, *MARKS).code == 0 and server.events.count("later") == copies
+
+
 @pytest.mark.parametrize("how", ASTRAY)
 def test_a_replay_that_leaves_out_another_strands_side_effect_parks_before_a_new_one(run, server, how):
     run(ASTRAY[how], is_first=True)

@@ -250,8 +250,7 @@ class Response:
         self._taken += 1
         if part.data and not _is_ping(self._request, part.data):
             parts.liaison.unread.discard(self._step.number)
-        if self._tells_of_event(part, monotonic() - asked_at):
-            parts.waits.happens()
+        self._note_event(part, monotonic() - asked_at)
         self._check(part)
         if part.last:
             self._is_over = not framing.is_cut_for_size(part)
@@ -269,15 +268,17 @@ class Response:
             parts.files.mark()
         return part
 
-    def _tells_of_event(self, part: Part, waited: float) -> bool:
-        """Whether this part may say that something has happened, so that no later lookup may be older than it."""
+    def _note_event(self, part: Part, waited: float) -> None:
+        """This part may say that something has happened, so that no later lookup may be older than it."""
         request = self._request
         if part.head and is_lookup_key(self._step.key) and not framing.header(part.head.headers, "content-length"):
             self._open_head = None if asks_model(request, self._quota) else part.head
         if not self._open_head or _is_ping(request, part.data):
-            return False
-        follows_write = self._steps.journal.ledger.writes != self._writes_before
-        return framing.has_events(self._open_head) or (not part.head and (follows_write or is_wait(waited)))
+            return
+        if not part.head and self._steps.journal.ledger.writes != self._writes_before:
+            self._parts.waits.happens()
+        elif part.last or framing.has_events(self._open_head) or (not part.head and is_wait(waited)):
+            self._parts.waits.reads_feed(self._step.number, part.last)
 
     def _keep_the_time(self) -> None:
         """The request may hold a clock reading. Once its answer is taken, a resume has to read the same time.
