@@ -271,3 +271,43 @@ so no wait was seen. It now confirms nothing for a while, and sees that the scri
 
 `test_rows_that_a_clean_up_has_committed_are_not_written_again` once found no rows. By psycopg's source, it cancels a query at Ctrl-C, which rolls back an insert that a slow server is still running.
 That was not reproduced. The test now compares the rows after the resume with those before it.
+
+## After b1e4b908
+
+Another model that wrote none of the changes read them. This covers the changes to existing tests, `src/lookahead/chaos` and `docs/promises.md` from b1e4b908 to 61e63f06. No test file was deleted.
+No chaos checker, and no fault test's limit, timing, workload or seed, was eased. Three other tests had been weakened, and were mended after the review.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `chaos/faults.py`, `trial.py` | A wildcard gets a separate trial of `usurp`. | More faults, the same checks. |
+| `docs/promises.md` | A script's own retry of a refusal goes on, as an SDK's did. A cut feed is no longer asked again. | Not weaker. |
+| `early/test_native_code`, a read in C | An expected failure passed once a warm-up read was added. | **Was weaker.** The old script still got a stale answer, 7 times of 7. The bug is fixed, and that script is a test again. |
+| `transport/test_scripts`, 1,100 aiohttp requests | An expected failure was replaced by a test with mocks. | **Was weaker.** It is back beside that one, and still may fail. |
+| `script/test_slots`, giving way after a socket | An expected failure's wait went from 5 s to 120 s. | **Was weaker.** It is now 20 s, which tells the 2 s rule from the 30 s one. The 5 s form passed too. |
+| `script/test_slot_waits`, `DEADLINE` | It compares through a helper. | Sound. A direct comparison now parks sooner and has its own test. This one still reaches the guard on side effects. |
+| `script/test_slot_waits`, other cases | Expected failures joined passing tests, with timers of 5 s for 1 to 2.5 s. The table of loops moved. | As strict: the slot is still held longer than the timer, and all seven loops remain. Two assertions are stricter. The case of two equal samples replaced that of three. |
+| `script/test_private`, `transport/test_as_the_client_would`, `script/test_encrypted` | Rotated keys are named `*_API_KEY`. A changed `MAX_TOKENS` needs a settlement. | A narrower promise, which the manual states. The old rule let changed data pass. New cases demand the park. |
+| `script/test_files_proof`, a file taken away; `script/test_files_unseen`, a rename by C code | The first parks before its old assertion. The second's passing file lies in `/tmp`. | The old tests demanded that a consumed file be made again. Sound, but such scripts now park where they had resumed. |
+| `programs/test_moved_programs`, costly looks | An expected failure that wanted the same output now wants a park. | Within the promise, but less than was asked. |
+| `programs/moved_programs` | A ninth block. Databases are left out of the final listing. | Stricter. Seeds draw the same eight blocks, and the new databases are compared by rows or sums. |
+| `cluster/test_bucket_restores`, lost ids | It wants the rows restored, and not the backup refused. | Stricter. |
+| `cluster/test_restore_sources` | It adds a decoy, and restores the file that the refusal names. | Stricter. |
+| `protocol/test_settling` | The silent script is an earlier attempt's. | Sound. The script that parked cannot make the call, and has its own test. |
+| `faults/test_refused`, `test_stalled`, `test_relief` | More cases. | Stricter. Nothing old was eased. |
+| `session/test_schedules` | A park is excused only if a guess was near. | Stricter, with the same seeds. |
+| `session/test_blame` | More kinds of failure. | As strict. The bug with ten guesses stays open. |
+| `session/test_finding_quotas` | The stream that is left is asked for as one. | The old request was unrealistic. Two such streams remain an expected failure. |
+| `session/test_dormant` | Its server answers in one write. | Sound. The old one did not ensure the test's premise. |
+| `early/conftest`, `test_stale_lookups` | The server's change comes 0.1 s later. More waits. | Stricter. |
+| `script/test_sqlite_resume` | Three parks share one message. | Each must still park. |
+| `script/test_unmarked_work` | Two tests are skipped from Python 3.12, and one case from 3.13. | Unchanged on 3.11. **Less is covered on later versions,** including the resume of adopted work. |
+| `script/test_unrecorded`, recursion | It is expected to fail on Python 3.12.0 to 3.12.2. | A real bug there, which the README lists. |
+| `script/test_database_doubts` | With psycopg, the clean-up's rows may have been rolled back. | Looser, rightly: psycopg cancels at Ctrl-C. The resume must leave the rows as it found them. |
+| `runner/test_outcomes` | It withholds the confirmation, and no longer reads a flag. | It now tests the behaviour. On a starved machine, its 1 s wait could miss a fault. |
+| `runner/test_node`, `cluster/test_team_scripts`, `script/test_files_unseen`, a command's change | They demand the right result where they took a park or another path. | Stricter. |
+| `reproductions/test_open_bugs` | Two more were allowed to pass by chance. Later all such were listed as fixed. | Stricter in the end. |
+| Other expected failures, as in `test_api`, `test_retry`, `test_rows`, `test_budget_waits`, `test_secrets`, `test_pipes` and `test_restarts` | The mark is gone. | The same or stronger assertions. That of `test_restarts` accepts a park, as it did. |
+| `test_stalls`, `test_covers`, `test_team_leaks`, `test_team_reach`, `test_logged`, helpers | New signatures, mocks and names. | The same assertions. |
+| `cluster/test_rotation_faults`, a writable folder | Its cluster has `--trust-scripts`. | Sound. Only that setting now leaves the folder writable. The assertions are the same, and `test_secrets` covers the default. |
+| `client/test_crossing_commands`, a late report (new in this range) | A race on a cluster became a test with mocks. | Narrower, but the race could pass without the fix. |
+| Three reproductions (new in this range) | Two wait for the attempt's noted end, not for 1 s. One forbids output before its park. | The third is stricter. The two still leave untested another process that acts before that note. |

@@ -1,0 +1,107 @@
+# What became of the admitted faults and the leads
+
+Two models that wrote none of the code listed what the journal, the tests and the docs admitted at 86da5a3f, and numbered the items for the script's side and the cluster's.
+The models that tested each part left leads. This table has the outcomes of those that may lose data, repeat a side effect, answer wrongly or leak. A lead that is not here has not been tried.
+
+| Item | What it is | Outcome | Evidence |
+|---|---|---|---|
+| script 1 | A global's file or `__del__` at exit | Files fixed; `__del__` open | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) has the failed attempt |
+| script 2, cluster 38 | A token made from the clock is old after a resume | within the brief | It is what Python sends after a pause of that length. `transport/test_as_the_client_would.py` |
+| script 3 | what C code read differs on a resume | fixed for opens and listings (park); open for stat, access and draws | test_files_of_c_code.py; xfail in test_files_still_open.py |
+| script 4, 10, 21, 23, 25, 37, 39; cluster 25, 32, 33, 44, 47 | Calls asked again, both tries shown, `displaced`, addresses, telemetry, runners' variables, and submits with no id | not tried | |
+| script 5, cluster 28 | A retry after a timeout is sent | within the brief | It is a new occurrence, as under Python |
+| script 6 | An early result misses another's change | within the brief | The promise is equality with a run in which each call gave its recorded result |
+| script 7, cluster 30 | A stall draws out a timeout around a command or computation | not tried | still in docs/promises.md 1 |
+| script 8 | C code repeats changes in a local run's folder, $TMPDIR, ~/.cache | fixed for a consumed file in the run's folder (park); rest open, now a known issue | journal/watching-c-code.md; xfail in test_files_still_open.py |
+| script 9 | The runtime shows | open | [stand_ins_show](bugs/stand_ins_show.md) |
+| script 11 | A held destructor hangs the exit | fixed | [held_destructor_hangs_exit](bugs/held_destructor_hangs_exit.md) |
+| script 12 | A marker file after a self-kill | open, no fix tried | xfail in test_stops_still_open.py |
+| script 13 | change before the next call; listings on threads | fixed (park), but for one clock tick | test_files_of_c_code.py |
+| script 14 | mmap or C writes to an open file; C prints | fixed for maps' last state and C appends (park); open for prints and overwritten bytes | test_files_of_c_code.py, test_files_still_open.py |
+| script 15 | a task's change before a park | open, no fix tried | xfail in test_files_still_open.py |
+| script 16 | Replay skips a SQLite function that looked idle in one call | fixed | [sqlite_function_judged_by_one_call](bugs/sqlite_function_judged_by_one_call.md) |
+| script 17 | select.poll readiness | open, no fix tried | xfail in test_files_still_open.py |
+| script 18, cluster 31 | fork's or server's change on another machine | fixed for a side-effect tool's forks (park); open for servers | test_commands_elsewhere.py |
+| script 19 | modules as they are now; terminal | not tried | |
+| script 20 | An older copy of a local run's state repeats side effects | no fix is possible | One disk is the only witness, and its old copy equals a real crash at that point |
+| script 22 | A variable that holds data is taken for a secret | fixed | [changed-secrets.md](changed-secrets.md) |
+| script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is open, in the README |
+| script 26 | A model call overtakes a command | fixed in part, open | [model_call_overtakes_command](bugs/model_call_overtakes_command.md) |
+| script 27 | An unlocked `read committed` query may differ when made again; packages' code in a statement is assumed stateless | within the brief (query); not tried (packages) | By reasoning: the script keeps the rows that it had, as if the other commit came just after its read. Writes that copy or overwrite now need [proof](statements-made-again.md). |
+| script 28 | A dead MySQL session behind a proxy; parks at large results | not tried | A wait or a park, by the docs |
+| script 29 | A statement that now raises cannot be accepted | fixed | `settle --done`: [redone_statement_that_raises_parks_for_good](bugs/redone_statement_that_raises_parks_for_good.md). Tested with a unique key, not with `returning id`. |
+| script 32 | `peek` copies see other rows | within the brief | Only guesses see them. The lock that one took is [fixed](bugs/peek_takes_lock_in_view.md) |
+| script 33 | A skipped tool loses a library's state | fixed in part, open | [skipped_tool_loses_library_state](bugs/skipped_tool_loses_library_state.md) |
+| script 34 | tracer leaves a busy thread | fixed (park) | busy_thread_outlasts_tracer |
+| script 35 | link by C code | fixed earlier | c_link_delivers_again |
+| script 36, 40 | A lookup predates C code's wait | fixed in part, open | [unknown-means-stale.md](unknown-means-stale.md), [c_read_that_does_not_block](bugs/c_read_that_does_not_block.md) |
+| script 38 | A streamed guess is held, so a first-byte watchdog can fire | not tried | |
+| script 42 | Needless parks with databases | not tried | Parks only |
+| script 45 | The test that CI refused | fixed | [garbage_taken_for_use_of_address](bugs/garbage_taken_for_use_of_address.md) |
+| cluster 1 | Collapse after a zone is lost | not repeated | 9 gateways on one full core, 240 live runs: journal/proof-on-many-machines.md. Stays in the README |
+| cluster 9, 11, 18, 19 | Losses of which no copy exists | open | Proofs in journal/what-a-restore-proves.md (read, not rerun) |
+| cluster 10 | Zeroed page, small tables | fixed | tests/cluster/test_spare_rows.py, and once on a real cluster |
+| cluster 10 | Zeroed page of `sizes`, `deleted` or TOAST; a run hit twice | not tried | |
+| cluster 13, 14, 21 | Shared prefix; TRUNCATE after a dump; deleted batch rows | not tried | |
+| cluster 17 | A deleted run's id starts a new run | within the brief | Its record was deleted on purpose, or by the operator's setting |
+| cluster 22 | Restore brings back revoked tokens | fixed | tests/cluster/test_team_leaks.py. Budgets still forget calls that a restore lost |
+| cluster 22, 23, 48 (upload), 54, 55, 57 | Tokens outlast rotation; old data; uploads; false usage; join tokens; root | within the brief | Reasons in journal/security-limits.md |
+| cluster 26 | A paused runner's late write | not repeated | A probe parked; tests/faults/test_late_nodes.py; journal/late-writes.md |
+| cluster 27 | A paused gateway's late request | open | Repeats only a read. xfail in tests/transport/test_upstream.py; README; journal/late-writes.md |
+| cluster 39 | Waits behind guesses, cancellable | open: 7 seat waits of 0.10 to 0.21 s in 317 runs | journal/limits-of-quotas.md |
+| cluster 41 | Unwatched call passes quota | open | journal/limits-of-quotas.md |
+| cluster 42, 43; leads, quota | | not tried | |
+| cluster 45 | A repeated id with other data; rows of totals | fixed | [repeated_submit_ignores_other_data](bugs/repeated_submit_ignores_other_data.md), [totals_row_runs_as_data](bugs/totals_row_runs_as_data.md) |
+| cluster 46 | Unread locks | fixed | They are refused. A computed version still reads as 0, and a computed path fails with `FileNotFoundError` |
+| cluster 48, 51, 52 | Teams reach loopback, link-local and private addresses | fixed | tests/runner/test_enclosures.py. Open by default only if every gateway listens on loopback |
+| cluster 53 | A team exhausts its runner | not tried | README's Limits |
+| cluster 56 | A reader of the store forges a certificate | fixed | For new tokens: tests/cluster/test_team_leaks.py |
+| cluster 58 | Budgets miss workers' calls | fixed | tests/cluster/test_budget_waits.py |
+| cluster 58 | Budgets miss commands' calls | open | xfail there; journal/bugs/workers_calls_miss_budget.md |
+| cluster 60, 61 | Loosened checkers | fixed | [chaos_checks_were_loose](bugs/chaos_checks_were_loose.md) |
+| README | A psycopg pipeline, and LangGraph's `PostgresSaver`, park for good | fixed | [psycopg_pipeline_parks_for_good](bugs/psycopg_pipeline_parks_for_good.md) |
+| README | Parks after `cancel()`, or at a closed cursor's attributes | fixed (`cancel`); open (attributes) | tests/script/test_databases.py |
+| README | A restarted MCP server has lost its memory | open | It parks first; not attempted. xfail in tests/script/test_mcp.py |
+| README | A failed gRPC upload waits for its generator | open | Not attempted. xfail in tests/script/test_clients.py |
+| README | PyMySQL's `RuntimeError` under gevent | not tried | |
+| README | retry repeats C appends | fixed (park) until the retry is past the earlier run | tests/client/test_retry.py |
+| README | rollback displaces outside files | fixed (park after the second try; like names pass) | test_restarts.py |
+| README | tight appends | fixed | test_tight_appends.py |
+| README | another writer's equal line | open, not tried | xfail in test_files_limits.py |
+| README | team's rename raises | fixed for os.rename/replace; open for os.link and C code | test_enclosures.py |
+| README | earlier release's cluster runs lose lines | fixed (proof or park) | test_old_snapshots.py |
+| README | 0.3.0's runs: writes beside threads unchecked; text buffered at first thread | open, not tried | existing xfails |
+| README | tryout's C code in $TMPDIR; spare folder's old path | fixed (park); tested by rule, not under the real fault | journal/bugs |
+| README 8 | A replaced cluster.toml | fixed | tests/cluster/test_secrets.py |
+| README 17 | Commits wait for three replicas | open | Proof in journal/damaged-disks.md; xfail in test_start_gate.py |
+| README: busy page | Status 200 that says "busy" | open | argument in journal/limits-of-quotas.md |
+| README: deadline from the clock; cluster 29 | Clock deadlines, Timer, fatal alarm, trio, gevent | fixed in part (held, or a park); open for sleeps, libraries and readings not followed | script/test_slot_waits.py, faults/test_stalled.py; budget, move and save paths not tested |
+| README: wait for a slot; cluster 28 | It counts against the script's timers | fixed, with the README's remainder | script/test_slot_waits.py |
+| README: aiohttp total | Over 256 queued | fixed by an estimate, in-process test only | transport/test_scripts.py |
+| README: raw socket and lock; tool passes quota | 10-minute stall; excess | fixed; idle generator and C code open | script/test_slots.py |
+| README: local resume waits | Endless stream | fixed for GET (30 s), open for POST | transport/test_giving_up.py |
+| README: stream dies with node | | open | proof in journal/who-sends-calls.md |
+| leads, clients | A WAL reader sees a command's later commit | fixed | [sqlite_redo_misses_other_programs](bugs/sqlite_redo_misses_other_programs.md) |
+| leads, clients | A reopened PostgreSQL cursor gives later rows | fixed | [redone_update_overwrites_later_commit](bugs/redone_update_overwrites_later_commit.md) |
+| leads, clients | A watch misses `EXPIRE`; `reset()` keeps `SELECT` | fixed | [redis_watch_misses_expiry](bugs/redis_watch_misses_expiry.md) |
+| leads, clients | `sqlite3.Connection(path)` parks; psycopg2's `reset()` parks | fixed; open | [sqlite_connection_made_directly_parks](bugs/sqlite_connection_made_directly_parks.md). `reset()` still parks in the clients load. |
+| leads, clients | Ctrl-C undoes `chdir` under a worker; an async tool swallows its cancellation | not repeated | One run each: the first parks, and the second is right |
+| leads, clients | `os.system` stopped by Ctrl-C, then `sys.exit(1)`, is replayed as a failure | within the brief | Repeated. `os.system` hides Ctrl-C from its caller, so Python gives the script that failure too. |
+| leads, clients | A `logging` line from a `finally` stays after Ctrl-C | open | Repeated: the extra line stays, as docs/files.md says. No real line was lost. xfail in test_stops_still_open.py |
+| leads, moves | owners and xattrs dropped | fixed; sparseness not tried | test_moved_programs.py |
+| leads, moves | popen_writes_db, popen_readdb, popen_import | not repeated | A load of 258 moves |
+| leads, moves | A to B to A with outside files | rule changed from reading; not run | other_machine_lacks_skipped_tools_files.md |
+| leads, moves | Contents.is_at size only; packs under faults | not tried | |
+| leads, teams | rename into a shared folder EXDEV | same code as /tmp; not run | |
+| leads, teams | FIFO in /tmp, /dev/shm; leads, clients chdir at Ctrl-C | not tried | |
+| leads, early | `peek` takes a lock; an iterable POSTs | fixed | [peek_takes_lock_in_view](bugs/peek_takes_lock_in_view.md), [iterable_with_cursor_sends_side_effect_early](bugs/iterable_with_cursor_sends_side_effect_early.md) |
+| leads, batches | A top module shadows a standard one; an extra of extras; a mark in joined files | fixed | [top_module_shadows_standard_one](bugs/top_module_shadows_standard_one.md), [extra_that_names_extras_installs_nothing](bugs/extra_that_names_extras_installs_nothing.md), [totals_row_runs_as_data](bugs/totals_row_runs_as_data.md) |
+| leads, early | Pure work draws one id | fixed | [pure_work_draws_one_id](bugs/pure_work_draws_one_id.md) |
+| leads, store | `_STATE` reads the position too early | fixed | tests/cluster/test_positions.py, with a stand-in server |
+| leads, operator, store, teams | `prune` of a running batch's rows; the other leads | not tried | |
+| leads, teams: Process.join(timeout) | Runs out while the worker waits | fixed for slots; budget not tested | script/test_slot_waits.py |
+| leads, batches | Repeating `retry --batch --repeat-effects` retries rows that failed again | fixed over HTTP; the command typed twice still retries twice | journal/bugs/repeated_batch_retry_repeats_effects_again.md |
+| leads, batches | `delete --batch` takes rows past their limit without --force | fixed (a batch repeated with a higher limit is still refused on a cluster) | journal/bugs/batch_past_its_limit_is_deleted_unforced.md |
+| leads, operator | `prune` deletes the finished rows of a running batch | not tried; its queued rows are fixed | journal/bugs/prune_deletes_queued_rows.md |
+| leads, moves | Relief of slow nodes was not tried | fixed | Tried with connectors; a tryout sent log records: journal/bugs/tryout_sends_log_handlers_requests.md |
+| leads, clients | MCP and agent frameworks were not tried | open | Fixed except some cut feeds and libraries' timeouts on threads: tests/transport/test_feeds_and_tasks.py |
