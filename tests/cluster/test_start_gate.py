@@ -46,7 +46,7 @@ def test_two_returning_replicas_wait_for_the_third_disk(replicas):
     replicas.wait_until_ready()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a replica cannot prove that its disk is not an old one")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica cannot prove that its disk is not an old one")
 def test_two_replicas_commit_while_the_last_primary_stays_down(replicas):
     primary, returning, _ = replicas.roles()
     replicas.signal(signal.SIGSTOP, *STORES)  # So that no election comes between the two deaths.

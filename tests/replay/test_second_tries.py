@@ -65,7 +65,7 @@ def test_other_requests_are_no_second_tries(monkeypatch, events):
     assert play(monkeypatch, events, is_resuming=True) is None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="after the answer, these look like ordinary work")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after the answer, these look like ordinary work")
 @pytest.mark.parametrize("retry", ["0/pay2", "0/log 0/pay"])
 def test_a_changed_or_late_retry_after_the_answer(monkeypatch, retry):
     assert play(monkeypatch, f"0look 1/pay 0look 1answered 0look {retry}") is not None

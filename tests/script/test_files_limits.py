@@ -53,7 +53,7 @@ tool(note)(1), logging.error("first"), die("echo yes >> out"), logging.error("ye
 }
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the line is matched by its text")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line is matched by its text")
 @pytest.mark.parametrize("name", EQUAL_LINES)
 def test_another_writers_equal_line_is_not_taken_for_the_runs(attempts, name):
     attempts.write(APPENDS_HEAD + EQUAL_LINES[name])

@@ -276,7 +276,7 @@ def test_it_resumes(scripts, tmp_path, case):
     assert sorted(stored["asked"] + asked) == sorted(asked_by_python)
 
 
-NO_SUM = pytest.mark.xfail(raises=AssertionError, reason="the record has nothing to compare that with")
+NO_SUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record has nothing to compare that with")
 
 
 @pytest.mark.parametrize(

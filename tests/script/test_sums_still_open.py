@@ -5,7 +5,7 @@ import pytest
 from .test_order import PRELUDE, crash, env  # noqa: F401
 from .test_sums import END
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="See the README's known issues.")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 TEXT = "os.environ['TEXT'] + '\\n'"
 UNHEARD = {  # By how they get past the first thread.
     "a write method from before it": f"write = out.write\nside_by_side(lambda: (write({TEXT}), out.flush()))",

@@ -77,7 +77,9 @@ if __name__ == "__main__":
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, reason="What a worker does is not recorded, so it may have had a side effect."
+    strict=True,
+    raises=AssertionError,
+    reason="What a worker does is not recorded, so it may have had a side effect.",
 )
 def test_a_resume_goes_on_after_a_pool_that_only_computed(scripts):
     path = scripts.write(
