@@ -245,6 +245,32 @@ with ThreadPoolExecutor() as pool:
     assert attempts.settle("--not-done").stdout == "-1\n"
 
 
+def test_a_command_that_ends_before_the_kernel_has_delivered_ctrl_c_was_cut_short(attempts):
+    """A main thread that waits for a core is as late as one that waits for `vfork`."""
+    source = """
+import ctypes
+libc, mutex, stack = ctypes.CDLL(None), ctypes.create_string_buffer(64), ctypes.create_string_buffer(1 << 16)
+libc.pthread_mutex_lock(mutex)
+def job():
+    while mutex.raw[0] != 2:
+        pass
+    code = subprocess.call(["sh", "-c", 'test "${STOP+set}" && kill -INT $PPID; exit 0'])
+    libc.pthread_mutex_unlock(mutex)
+    return code
+with ThreadPoolExecutor() as pool:
+    future = pool.submit(job)
+    if IS_FIRST:
+        CLONE_VM, CLONE_VFORK = 0x100, 0x4000
+        libc.clone(libc.pthread_mutex_lock, ctypes.byref(stack, 1 << 15), CLONE_VM | CLONE_VFORK, mutex)
+    else:
+        libc.pthread_mutex_lock(mutex)
+    note(future.result())
+"""
+    stopped(attempts, source)
+    assert "was cut short" in attempts.park()
+    assert attempts.settle("--not-done").code == 0 and attempts.notes() == ["0"]
+
+
 @pytest.mark.parametrize(
     ("version", "name", "is_mains", "parks"),
     [

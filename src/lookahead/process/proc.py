@@ -35,7 +35,16 @@ def status(task: Task) -> list[bytes]:
 
 def nested_ids(task: Task) -> list[int]:
     """Return its id as we know it, and then its id in each namespace below ours that it is in."""
-    return [*map(int, _read(task, "status").partition(b"\nNSpid:")[2].partition(b"\n")[0].split())]
+    return [*map(int, _field(task, b"NSpid").split())]
+
+
+def undelivered(pid: int) -> int:
+    """The mask of signals that have been sent to a process, and that its main thread will take when it next runs."""
+    return int(_field(pid, b"ShdPnd") or b"0", 16) & ~int(_field(pid, b"SigBlk") or b"0", 16)
+
+
+def _field(task: Task, name: bytes) -> bytes:
+    return _read(task, "status").partition(b"\n%s:" % name)[2].partition(b"\n")[0]
 
 
 def lock_limit(task: Task) -> int:

@@ -127,7 +127,7 @@ def install(hear: Callable[[bool, bool], None]) -> Callable[[], bool]:
         if callable(handler := _signal.getsignal(number)):
             with suppress(ValueError):  # This is not the main thread.
                 _signal.signal(number, handler)
-    return lambda: any(number in _STOPS for number in arrivals.take())
+    return lambda: arrivals.includes(_STOPS)
 
 
 def _own(handler: Any) -> Any:

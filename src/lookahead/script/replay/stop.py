@@ -14,7 +14,7 @@ If the script goes on with its work, the signal was no stop, and these are taken
 from __future__ import annotations
 
 from lookahead.process.errors import chain, handled_by
-from lookahead.process.threads import get_ident
+from lookahead.process.threads import RLock, get_ident
 from lookahead.record import facts
 from lookahead.record.trail import TOOL
 
@@ -38,6 +38,7 @@ class Stop:
         self.is_cleaning_up = False  # The main thread has changed files in a way that a resume may take back.
         self.is_under_way = False  # A signal has come, and the script has not gone on with its work since.
         self.is_signal_due: Callable[[], bool] = bool  # One has come, and waits for the main thread to handle it.
+        self._asking = RLock()
         self._is_unwinding = False  # That signal has become an exception.
         self._last_step = 0  # The latest that had begun when a signal came.
         self._last_command = 0  # The same, for a signal that a command could have caught, or that has raised.
@@ -86,8 +87,10 @@ class Stop:
         """
         is_mains = (starter or get_ident()) == self._position.main_thread
         number = -step.number if starter else step.number
-        if not is_mains and self.is_signal_due():
-            self._last_step = self._last_command = self._count()
+        if not is_mains and (has_failed or heeds_stop):
+            with self._asking:  # Only the first thread to ask is told.
+                if self.is_signal_due():
+                    self._last_step = self._last_command = self._count()
         was_running = step.number <= self._last_step
         is_disturbed = self._is_unwinding or (self._position.has_had_signal and self.is_cleaning_up)
         heeds_stop &= step.kind == TOOL or is_disturbed or step.number <= self._last_command
