@@ -23,7 +23,7 @@ SHARED = {
     ),
     "a shared array": ("a = multiprocessing.Array('i', 9)", "a[:], a.__setitem__(n, 1)"),
     "a semaphore": ("s = multiprocessing.Semaphore(0)", "s.release(), s.get_value()"),
-    "a file in memory": ("fd = os.memfd_create('m')", "os.write(fd, b'x'), os.pread(fd, 99, 0)"),
+    "a file in memory": ("fd = ctypes.CDLL(None).memfd_create(b'm', 1)", "os.write(fd, b'x'), os.pread(fd, 99, 0)"),
     "an offset": ("Path('in').write_text('abcdefghijk'); fd = os.open('in', os.O_RDONLY)", "os.read(fd, 1)"),
     "a pipe": ("r, w = os.pipe()", "os.write(w, b'x'), n == 8 and os.read(r, 99)"),
     "a socket": ("a, b = socket.socketpair()", "os.write(a.fileno(), b'x'), n == 8 and b.recv(99)"),

@@ -162,7 +162,6 @@ def test_addresses_and_rotated_secrets_are_no_difference(attempts):
     assert attempts.finish(env={"SOME_KEY": "the new one"}) == "3\n"
 
 
-@pytest.mark.xfail((3, 12) <= sys.version_info < (3, 12, 3), strict=True, reason="its limit on C frames is low")
 def test_tools_may_recurse_as_deeply_as_under_plain_python(scripts):
     source = """
         import sys

@@ -8,6 +8,8 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from lookahead.process.flags import O_PATH
+
 _AT_ONCE = 16  # Syncs that overlap share a commit of the file system's journal.
 
 
@@ -37,7 +39,7 @@ def clear_leftovers(parent: Path, prefix: str) -> None:
 
 def open_exactly(path: Path | str, flags: int = os.O_RDONLY) -> int:
     """Open a path, unless any part of it is a symbolic link. It also serves as the `opener` of `open`."""
-    place = os.open(path, os.O_PATH)
+    place = os.open(path, O_PATH)
     try:
         if os.readlink(f"/proc/self/fd/{place}") != os.path.abspath(path):
             raise OSError(errno.ELOOP, "a symbolic link leads to it", str(path))

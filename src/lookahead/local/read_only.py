@@ -24,6 +24,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import count, islice, takewhile
 
+from lookahead.process.flags import O_TMPFILE
+
 # For each call, the places among its arguments of each folder's descriptor and path. A path of None is the descriptor.
 _AT, _PLAIN, _OPEN_FILE = ((0, 1),), ((None, 0),), ((0, None),)
 _CALLS: dict[str, tuple[tuple[int | None, int | None], ...]] = {
@@ -146,7 +148,7 @@ class _Guard:
     def _open(self, path: str, flags: int) -> int | None:
         """A descriptor to give in place of the file's, or None to let the call go ahead."""
         if path not in self._copies:
-            if not flags & _WRITING or flags & os.O_TMPFILE == os.O_TMPFILE or self._is_own(path):
+            if not flags & _WRITING or flags & O_TMPFILE == O_TMPFILE or self._is_own(path):
                 return None
             if not os.path.lexists(path) and flags & os.O_EXCL and os.path.dirname(path) in self._temporary:
                 self.made.add(path)

@@ -11,6 +11,8 @@ import os
 import signal
 import socket
 
+from lookahead.process.flags import GRND_NONBLOCK
+
 _PEEK, _POKE, _CONTINUE, _DETACH, _TO_SYSCALL, _SEIZE, _SYSCALL_INFO = 2, 5, 7, 17, 24, 0x4206, 0x420E
 _MARK_SYSCALLS, _STOP_AT_EXEC, _EXEC_EVENT = 0x1, 0x10, 4
 _ENTRY = 1
@@ -66,7 +68,7 @@ class _Tracee:
         self._hide_vdso(self._next_syscall().stack)
         for _ in range(_MOST_STOPS):
             call = self._next_syscall()
-            asks_for_secret = call.stage == _ENTRY and call.arguments[1:3] == [len(secret), os.GRND_NONBLOCK]
+            asks_for_secret = call.stage == _ENTRY and call.arguments[1:3] == [len(secret), GRND_NONBLOCK]
             if asks_for_secret and self._next_syscall().number_or_result == len(secret):
                 for place, word in enumerate(memoryview(secret).cast("Q")):
                     self._ask(_POKE, call.arguments[0] + place * _WORD, word)

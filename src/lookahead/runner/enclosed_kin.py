@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import ctypes
 import os
-import signal
 import socket
 import struct
 import weakref
@@ -18,6 +18,7 @@ from lookahead.purity import workers
 _CREDENTIALS = struct.Struct("3i")  # A process, a user and a group.
 _POLICY = 38  # The place of the scheduling policy in `proc.status`.
 _SUPPLY_SECONDS = 5.0
+_PIDFD_SEND_SIGNAL = 424  # conda's builds of Python leave it out of `signal`.
 
 
 class SocketSupply:
@@ -61,7 +62,7 @@ class EnclosedKin(Kin):
             if proc.status(task)[_POLICY:][:1] == [b"%d" % os.SCHED_IDLE]:
                 process = os.open(f"/proc/{task}", os.O_DIRECTORY)
                 try:
-                    signal.pidfd_send_signal(process, workers.CANCEL)
+                    ctypes.CDLL(None).syscall(_PIDFD_SEND_SIGNAL, process, int(workers.CANCEL), None, 0)
                 finally:
                     os.close(process)
 

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from lookahead.core.config import FILE_NAME, KEPT_OUT_OF_GIT
 from lookahead.core.errors import UsageError
+from lookahead.process.flags import O_PATH
 from lookahead.runner import walls
 from lookahead.runner.setup import Setup
 
@@ -90,7 +91,7 @@ def _cover_folder(folder: str, secret: str) -> None:
 
     A file loses its cover when it is replaced, and a folder does not.
     """
-    below = os.open(folder, os.O_PATH)
+    below = os.open(folder, O_PATH)
     names = os.listdir(folder)
     _mount(b"none", folder, b"tmpfs", 0)
     for name in names:

@@ -24,7 +24,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from lookahead.core import addresses
+from lookahead.core import addresses, memory_files
 from lookahead.runner import walls
 
 RESOLVER_FILE = "/etc/resolv.conf"
@@ -69,7 +69,7 @@ def _dig(opened: str) -> subprocess.Popen[bytes]:
     ready, is_ready = os.pipe()
     command = [_program("slirp4netns"), "--configure", "--mtu=65520", f"--cidr={_INSIDE}", "--enable-ipv6"]
     command += "--disable-host-loopback", "--enable-seccomp", "--exit-fd=0", f"--ready-fd={is_ready}"
-    with open(os.memfd_create("errors"), "w+") as errors:
+    with open(memory_files.create("errors"), "w+") as errors:
         bridge = subprocess.Popen(
             ["/bin/sh", "-c", 'read go && exec "$0" "$@"', *command, str(os.getpid()), "tap0"],
             bufsize=0,

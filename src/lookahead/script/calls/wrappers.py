@@ -17,6 +17,7 @@ from lookahead.script.threads.waiting import await_out, sit_out
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
+    from functools import partial
     from typing import Any
 
 
@@ -38,7 +39,7 @@ def _keep_shadows_out(body: Body, work: object) -> None:
         raise Blocked
 
 
-def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, Any]:
+def _run(body: Body, function: Callable[..., Any], success: int, /, *args: Any, **kwargs: Any) -> tuple[int, Any]:
     _keep_shadows_out(body, function)
     if body.state == SKIPPING:
         if len(body.to_restore) < 2:
@@ -46,7 +47,7 @@ def _run(body: Body, function: Callable[[], Any], success: int) -> tuple[int, An
         return _deliver(body, *body.restore())
     body.enter()
     try:
-        how, value = success, function()
+        how, value = success, function(*args, **kwargs)
     except BaseException as error:
         ended = success == YIELDED and isinstance(error, StopIteration)
         how, value = (RETURNED, error.value) if ended else (RAISED, error)  # type: ignore[attr-defined]
@@ -93,9 +94,10 @@ def _deliver(body: Body, how: int, value: Any) -> tuple[int, Any]:
         del value, context  # No cycle through this frame: the script's objects are freed when they would have been.
 
 
-def call(body: Body, function: Callable[[], Any]) -> Any:
+def call(body: Body, function: partial[Any]) -> Any:
+    """To call the `partial` would pass through C, and Python 3.12.1 allows few such calls inside each other."""
     sit_out(body.begin())
-    return _run(body, function, RETURNED)[1]
+    return _run(body, function.func, RETURNED, *function.args, **function.keywords)[1]
 
 
 def wrap(body: Body, made: Any) -> Any:

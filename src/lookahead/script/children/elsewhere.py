@@ -10,6 +10,7 @@ import posix
 from contextlib import suppress
 
 from lookahead.process import forks
+from lookahead.process.flags import O_TMPFILE
 from lookahead.record import notes
 from lookahead.script.children import keeper_link
 from lookahead.script.files import raw
@@ -40,7 +41,7 @@ class Elsewhere:
         """In a fork. The keeper knows the run's processes by a write, and this one may only go on to remove a file."""
         if self._running and forks.unnoticed.thread is None:
             with suppress(OSError), self._recorder.quiet:
-                posix.close(posix.open(self._recorder.top, os.O_TMPFILE | os.O_WRONLY, 0o600))
+                posix.close(posix.open(self._recorder.top, O_TMPFILE | os.O_WRONLY, 0o600))
 
     def note(self, command: int) -> None:
         """Call once a command has ended, before its end is noted."""
