@@ -185,7 +185,9 @@ def test_files_are_finished_though_a_standard_module_holds_the_globals(scripts, 
     "holder",
     [
         "os.register_at_fork(before=keep)",
-        pytest.param("sqlite3.register_adapter(set, keep)", marks=pytest.mark.xfail(strict=True, reason="it is kept")),
+        "sqlite3.register_adapter(set, keep)",
+        "sqlite3.register_adapter(Last, str), sqlite3.register_converter('a', keep)",
+        "sqlite3.register_adapter(set, keep), os.register_at_fork(before=keep)",
     ],
 )
 def test_one_runs_just_where_python_runs_it(scripts, holder):
@@ -195,7 +197,7 @@ def test_one_runs_just_where_python_runs_it(scripts, holder):
 
             class Last:
                 def __del__(self):
-                    print("bye")
+                    print("bye", len(sqlite3.adapters))
 
             keep, last = lambda *_: "", Last()
             {holder}
@@ -203,7 +205,6 @@ def test_one_runs_just_where_python_runs_it(scripts, holder):
     )
 
 
-@pytest.mark.xfail(not hasattr(os, "O_TMPFILE"), strict=True, reason="older builds by conda lack such names")
 def test_a_run_that_appended_outside_its_folder_is_verified(attempts, tmp_path):
     (path := tmp_path / "outside").write_text("old")
     attempts.write(f"os.system('true'), tool(note)(1), open({str(path)!r}, 'a').write('row')")

@@ -36,6 +36,10 @@ def address_of(symbol: str) -> int:
     return int(_native.dlsym(_native.dlopen(None), symbol))
 
 
+def object_at(address: int) -> Any:
+    return _native.PyObj_FromPtr(address)
+
+
 def function(symbol: str) -> Any:
     """A C API function that returns an object. It takes bytes, small numbers, None, `Word`s and `Object`s."""
     return _Function(address_of(symbol))

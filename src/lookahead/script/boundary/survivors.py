@@ -1,8 +1,8 @@
 """Finishes the files in the user's globals that Python's last collection has left, such as a gzip file that is open.
 
-Python frees them only if nothing holds a function of their module. A registry in a standard module may, as of
-`sqlite3` or `warnings`, and the runtime's hooks keep those modules alive to the end. Python keeps some alive too, and
-which is which cannot be told here. So only the standard library's finalizers run: another might send or delete.
+Python frees them only if nothing holds a function of their module. The registries of `sqlite3` may, and the runtime's
+hooks keep that module alive to the end. So one more collection is made without them. What survives that, Python keeps
+too, and there only the standard library's finalizers run: another might send or delete.
 """
 
 from __future__ import annotations
@@ -32,6 +32,13 @@ def users_modules() -> dict[str, dict[str, Any]]:
     return {name: names for name, names in found.items() if is_users[name] or name in ("__main__", "__mp_main__")}
 
 
+class _Hidden:
+    """Only a collection can free it."""
+
+    def __init__(self, entries: list[dict[Any, Any]]) -> None:
+        self.entries, self.cycle = entries, self
+
+
 class Survivors:
     """Make it while the user's modules are in `sys.modules`. It does its work as it is freed."""
 
@@ -41,6 +48,8 @@ class Survivors:
         loaders = (names.get("__loader__") for names in users_modules().values())
         self._loaders = [ref(loader) for loader in loaders if type(loader).__weakrefoffset__]
         self._streams = [sys.__stdin__, sys.__stdout__, sys.__stderr__]
+        sqlite = sys.modules.get("_sqlite3")
+        self._registries = [sqlite.adapters, sqlite.converters] if sqlite else []
 
     def await_exit(self) -> None:
         """After its last collection, Python empties the modules that are still held, and the latest first."""
@@ -48,7 +57,24 @@ class Survivors:
         holder.survivors, sys.modules[holder.__name__] = self, holder
         vars(sys)["_lookahead_holder"] = holder
 
+    def _collect_past_registries(self) -> None:
+        """Hide their entries from a collection. Its callbacks come before its finalizers, and one puts them back."""
+        hidden = _Hidden([dict(registry) for registry in self._registries])
+        address = id(hidden)
+
+        def put_back(_: object) -> None:
+            for registry, entries in zip(self._registries, self._cpython.object_at(address).entries, strict=True):
+                registry.update(entries)
+
+        self._on_collection = ref(hidden, put_back)
+        for registry in self._registries:
+            registry.clear()
+        del hidden
+        gc.collect()
+
     def __del__(self) -> None:
+        if self._registries and self._cpython and any(reference() for reference in self._loaders):
+            self._collect_past_registries()
         loaders = [loader for reference in self._loaders if (loader := reference())]
         if not (loaders and self._cpython) or origin.other_threads():  # Python leaves what a thread may be using.
             return
