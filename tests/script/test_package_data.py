@@ -23,15 +23,37 @@ class Client:
 
 count, tables, default = 0, {"queue": [0]}, Client()
 """
-IN_CLIENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client's fields are not compared")
+HELD = "import bus\nclient = bus.Client()\ntool(lambda: client.publish())(), crash(), print(client.kept())"
+IMPORTED = """
+@tool
+def publish():
+    import bus
+    bus.Client().publish()
+
+publish(), crash()
+import bus
+print(bus.default.kept())
+"""
 
 
 @pytest.mark.parametrize(
-    "place", ["count", "tables['queue'][0]", "Client.made", "default.sent", pytest.param("self.sent", marks=IN_CLIENT)]
+    ("place", "source"),
+    [
+        *((place, HELD) for place in ["count", "tables['queue'][0]", "Client.made", "default.sent", "self.sent"]),
+        ("count", IMPORTED),
+    ],
+    ids=lambda value: {HELD: "held", IMPORTED: "imported"}.get(value),
 )
-def test_the_resume_parks_and_can_be_settled(attempts, scripts, place):
+def test_the_resume_parks_and_can_be_settled(attempts, scripts, place, source):
     env = {"PYTHONPATH": str(scripts.write(LIBRARY.replace("PLACE", place), "site-packages/bus.py").parent)}
-    attempts.write("import bus\nclient = bus.Client()\ntool(lambda: client.publish())(), crash(), print(client.kept())")
+    attempts.write(source)
     assert attempts.run(env=env | {"CRASH": ""}).code == -9
     assert "changed data that bus keeps" in attempts.run(env=env).stderr
     assert attempts.settle("--not-done", env=env).stdout == "1\n"
+
+
+def test_a_tool_that_only_imports_its_library_is_skipped(attempts, scripts):
+    env = {"PYTHONPATH": str(scripts.write(LIBRARY.replace("PLACE", "self.sent"), "site-packages/bus.py").parent)}
+    attempts.write(IMPORTED)
+    assert attempts.run(env=env | {"CRASH": ""}).code == -9
+    assert attempts.run(env=env).stdout == "0\n"

@@ -68,7 +68,8 @@ class Outcomes:
         habits.is_surveyed = True
         habits.http |= not _HTTP.isdisjoint(named) or any(name.startswith("langchain") for name in named)
         habits.threads |= not _THREADS.isdisjoint(named)
-        packages = {name for name in look.libraries if "." not in name} - sys.stdlib_module_names - witness.NEVER_SEND
+        packages = {name.partition(".")[0] for name in look.libraries | (set() if habits.http else look.imports)}
+        packages -= sys.stdlib_module_names | witness.NEVER_SEND
         habits.may_stray = not (habits.http or (_SENDERS.isdisjoint(named) and not packages))
 
     def open(self, end: End | None, is_closed: bool) -> None:
@@ -80,9 +81,8 @@ class Outcomes:
             budget = 0
         else:
             budget = LARGE if habits.has_strayed or (habits.may_stray and not habits.calls) else SMALL
-        self._witness = Witness(self._roots, budget, self._folder) if budget else None
-        if self._witness and not end:
-            self._witness.watch_packages(None if budget == LARGE and not habits.senders else habits.senders)
+        senders = set() if end else None if budget == LARGE and not habits.senders else habits.senders
+        self._witness = Witness(self._roots, budget, self._folder, senders) if budget else None
         self._prints = []
 
     def close(self) -> None:

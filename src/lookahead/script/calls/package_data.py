@@ -1,12 +1,15 @@
-"""The plain data that an installed package keeps in its modules and classes, which a skipped tool would not restore."""
+"""The plain data that an installed package keeps in its modules, classes and clients. A skipped tool loses it."""
 
 from __future__ import annotations
 
 import sys
+from _weakrefset import WeakSet
+from functools import cache
 from types import ModuleType
 
 from lookahead.record.values import ATOMS
-from lookahead.script.calls.reach import CONTAINERS, attributes
+from lookahead.script.calls.reach import CONTAINERS, attributes, slots_of
+from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -16,19 +19,46 @@ _DEPTH = 3  # Of containers and of the package's own objects, inside each other.
 _MOST_ITEMS = 64  # Of a larger container, only the length counts.
 adapted: set[str] = set()
 """The packages whose adapters say what a tool has left in them."""
+_watching: WeakSet[PackageData] = WeakSet()
+
+
+@cache
+def _hear_imports() -> None:
+    """This method ends each import, and is not on the stack while the module runs."""
+
+    @wrap(sys.modules["_frozen_importlib"]._ModuleLockManager, "__exit__")
+    def _(leave: Any, manager: Any, *details: object) -> None:
+        leave(manager, *details)
+        for data in _watching.copy():
+            data.note_import(manager._name)
 
 
 class PackageData:
     """Make it before a body runs. It runs none of the package's code."""
 
-    def __init__(self, package: str) -> None:
+    def __init__(self, package: str, objects: list[Any]) -> None:
+        """`objects` are those of libraries in the body's reach."""
         self._package = package
-        self._before = self._read()
+        self._before, self._clients = self._read(), self._read_clients(objects)
+        _hear_imports()
+        _watching.add(self)
 
-    def has_changed(self) -> bool:
-        """A module that was imported meanwhile has nothing to be compared with."""
+    def has_changed(self, objects: list[Any]) -> bool:
         now = self._read()
-        return any(now.get(name) != fields for name, fields in self._before.items())
+        has_other_globals = any(now.get(name) != fields for name, fields in self._before.items())
+        return has_other_globals or self._clients != self._read_clients(objects)
+
+    def note_import(self, name: str) -> None:
+        """A new module is compared with how it was once the package's outermost import had ended."""
+        if not self._owns(name):
+            return
+        specs = (attributes(one).get("__spec__") for its, one in sys.modules.copy().items() if self._owns(its))
+        if not any(getattr(spec, "_initializing", False) for spec in specs):
+            self._before = self._read() | self._before
+
+    def _read_clients(self, objects: list[Any]) -> list[object]:
+        clients = (one for one in objects if any(self._owns(base.__module__) for base in type(one).__mro__))
+        return [self._fields(attributes(one) | slots_of(one), _DEPTH) for one in clients]
 
     def _read(self) -> dict[str, object]:
         return {

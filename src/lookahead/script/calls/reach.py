@@ -122,10 +122,7 @@ class Look:
 
     def _instance(self, thing: Any) -> None:
         kind: Any = type(thing)
-        fields = dict(attributes(thing))
-        for name, slot in _slots(kind):
-            with suppress(AttributeError):
-                fields[name] = slot.__get__(thing)
+        fields = attributes(thing) | slots_of(thing, is_users=True)
         self._take([kind, *fields])
         if not self._follows_code:
             fields = {name: value for name, value in fields.items() if not is_credential(str(name))}
@@ -240,9 +237,18 @@ def attributes(thing: Any) -> dict[str, Any]:
     return fields if type(fields) is dict else {}
 
 
+def slots_of(thing: Any, is_users: bool = False) -> dict[str, Any]:
+    """The fields in the slots that the user's classes define, or else in those of the others."""
+    fields, kind = {}, type(thing)
+    for name, slot in _slots(kind, is_users):  # type: ignore[arg-type]
+        with suppress(AttributeError):
+            fields[name] = slot.__get__(thing)
+    return fields
+
+
 @cache
-def _slots(kind: type) -> list[tuple[str, Any]]:
-    members = [item for base in kind.__mro__ if _is_users_class(base) for item in vars(base).items()]
+def _slots(kind: type, is_users: bool) -> list[tuple[str, Any]]:
+    members = [item for base in kind.__mro__ if _is_users_class(base) == is_users for item in vars(base).items()]
     return [(name, slot) for name, slot in members if type(slot) is MemberDescriptorType]
 
 

@@ -50,19 +50,19 @@ _LONGEST_TEXT, _LONGEST_BYTES = 1 << 14, 1 << 20  # Of a longer one, only the en
 class Witness:
     """Make it just before the body runs, and call `close` just after."""
 
-    def __init__(self, roots: tuple[Any, ...], budget: int, folder: str) -> None:
-        """`roots` are the function and its arguments. `folder` is the run's, if it differs between attempts."""
+    def __init__(self, roots: tuple[Any, ...], budget: int, folder: str, senders: set[str] | None) -> None:
+        """`roots` are the function and its arguments. `folder` is the run's, if it differs between attempts.
+
+        `senders` are the packages through which the body may send. With None, any package in reach may be one.
+        """
         self.budget, self._roots, self._folder = budget, roots, folder
         self._before = self._after = Look(roots, budget)
-        self._before.let_go()
         self._process = _process_state()
-        self._packages: dict[str, PackageData] = {}
-
-    def watch_packages(self, senders: set[str] | None) -> None:
-        """Call before a body that may have to be skipped. With no `senders` known, any package in reach may be one."""
         if senders is None:
             senders = {name.partition(".")[0] for name in self._before.libraries | self._before.imports}
-        self._packages = {name: PackageData(name) for name in senders - sys.stdlib_module_names - NEVER_SEND - adapted}
+        watched = senders - sys.stdlib_module_names - NEVER_SEND - adapted
+        self._packages = {name: PackageData(name, self._before.foreign) for name in watched}
+        self._before.let_go()
 
     @property
     def is_whole(self) -> bool:
@@ -104,7 +104,7 @@ class Witness:
             if (package := name.partition(".")[0]) not in senders and not _keeps_no_state(package, look.names):
                 return f"may have changed something inside {package}"
         for package in sorted(senders & self._packages.keys()):
-            if self._packages[package].has_changed():
+            if self._packages[package].has_changed(look.foreign):
                 return f"changed data that {package} keeps"
         if any(type(stream).__module__ != "_io" for stream in (sys.stdout, sys.stderr)):
             return "may have printed to an object of the script's"
