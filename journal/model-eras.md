@@ -24,6 +24,27 @@ taken for a poll here, though it is for lookups. One false wait would otherwise 
 
 A prompt that names a file's id, a cache or a parent response is a lookup, and reads that thing's URL too.
 
+## Every unnamed side effect
+
+A command, a database or a provider's control plane on another host can change a model too. So the rule is now that of lookups: a side effect
+that names no resource may change anything, and begins an era at every server. So does a poll. While such a write, or a process or socket that it has left,
+is under way, each model call is an era by itself. The ledger knows that, so a shadow wastes no guess on it.
+
+| Option | Result |
+|---|---|
+| Every side effect, whatever its `writes` | Built and dropped: `ticket_triage` fell from 8.07x to 1.38x. It also overrules a mark, on which all the promises rest. |
+| Ask the kernel whether a command has connected anywhere | Unsound, so not built. `cp` or `kill -HUP` changes a local server's weights with no connection, as the tests' `touch` does. |
+| A changed file whose name is in the prompt | Built and narrowed to absolute paths. Prompts mention files: two of the tests of constructs asked five of six calls twice. |
+| Any wait, once C code with no adapter may be sending | Built and dropped. LiteLLM loads such code and sends nothing through it, yet made 7 calls for 4. A connection that C code opens and closes between two calls is still missed. |
+| Side effects with no `writes` | Chosen. An empty `reads` on the model's mark gives the earlier rule back. |
+
+`python benchmarks/speedup.py --no-twins --work 0 --scale 0.1 benchmarks/side_effects` shows the cost. In one run on three busy cores, the loop with an
+unmarked command got 0.86x, and the one with `writes=` got 2.86x. Neither wasted a call.
+
+A file that is written outside any tool, and that the request does not name, is still missed. No rule can cover it and leave any overlap. A server may go by
+whether a path exists, which leaves no trace on the file, or read it from another machine. So every write would have to count, standard output too, since that can be
+such a file. No model call could then pass a `print`, and the brief's job is to overlap just those scripts. `@tool` on the function that writes makes it count.
+
 ## Agents and stored answers
 
 An agent behind a model's name refunded two orders on branches that were not taken. Models' names cannot be listed, so names are judged by their

@@ -1,8 +1,8 @@
-# A model call overtakes a command that changes its model (open)
+# A model call overtook a command that changes its model
 
 - **Found by:** A model that read what the docs admit
 - **How it showed:** An early answer came from before a command that had loaded other weights.
-- **Cause:** Only requests to the model's own server, and its `reads`, hold a model call back.
-- **Fix:** In part: a command whose line has a URL of the server now begins a new era there (`tests/early/test_changed_models.py`). For the rest, it was tried to have every side effect begin a new era at every model server. `ticket_triage` fell from 8.07x to 1.38x, and `code_repair` from 2.30x to 1.13x, in one run each. That ends overlap for any loop with a side effect, so it was not kept.
-- **Test:** `tests/early/test_still_open.py`, marked as expected to fail.
-- **Cost:** None.
+- **Cause:** Only requests to the model's own server, and its `reads`, held a model call back.
+- **Fix:** Every side effect with no `writes`, and every poll, begins a new [era](../model-eras.md#every-unnamed-side-effect) at every server. So does a changed file whose path is in a request to loopback. **Still open** for other files that are written outside a tool.
+- **Test:** `tests/early/test_changed_models.py`, where the open case is expected to fail.
+- **Cost:** A loop with an unmarked command, webhook or database write after each model call has no overlap. The twelve workloads name what they write, and keep theirs.

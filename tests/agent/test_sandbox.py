@@ -5,6 +5,8 @@ from support.waves import check_waves
 
 SETUP = """
 import ctypes, mmap, os, signal, socket, subprocess
+from wave_tools import ask_fixed as ask
+
 libc = ctypes.CDLL(None)
 shared, (source, sink), (near, far) = mmap.mmap(-1, 4), os.pipe(), socket.socketpair()
 signals, pid = [], os.getpid()

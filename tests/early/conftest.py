@@ -1,7 +1,7 @@
 """Compares a script under plain Python and under lookahead, once the shadow has been through all of it.
 
 Each script begins with `ask("first")`, whose answer is held until the shadow has sent the `ask("last")` at its end.
-The model has a port of its own, since a write to a model's server holds back the calls to it.
+The model reads nothing and has a port of its own, so that no side effect holds back the calls to it.
 """
 
 import json
@@ -28,7 +28,7 @@ def http(path, body=None, headers={}, url=URL):
 
 look = tool(prefetch=True)(http)
 
-@tool(prefetch=True, quota="model")
+@tool(prefetch=True, quota="model", reads=())
 def ask(prompt):
     return http("/ask", prompt, url=os.environ["MODEL"])
 

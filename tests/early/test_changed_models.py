@@ -1,4 +1,4 @@
-"""A model call never overtakes a change that the script makes to its server, or waits for there."""
+"""A model call never overtakes a change that the script makes to its model, or waits for."""
 
 import pytest
 from support.mock_provider import MockProvider
@@ -20,6 +20,16 @@ LOADS = {
     "json.dumps({'weights': step})])",
     "a request that the shadow cannot build": "post('/load', {'weights': step, 'after': answers})",
 }
+ELSEWHERE = {
+    "os.system": "os.system('touch ' + WEIGHTS)",
+    "subprocess": "subprocess.run(['touch', WEIGHTS])",
+    "a tool that writes a file": "tool(lambda: open(WEIGHTS, 'w').close())()",
+    "another server": "post('/deploy', {}, url=OTHER)",
+    "a socket": "own = http.client.HTTPConnection(OTHER[7:]); own.request('POST', '/deploy'); own.getresponse().read()",
+    "a poll of another server": "look = tool(prefetch=True)(post); look('/job', url=OTHER), time.sleep(0.01)"
+    ", look('/job', url=OTHER)",
+}
+UNNAMED_FILE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that the server reads it")
 ASKS = {"route": "ask", "tool": "tool(prefetch=True, quota='model')(lambda text: post('/generate', {'input': text}))"}
 
 
@@ -78,20 +88,71 @@ def test_a_model_call_waits_for_a_poll_of_its_server(provider):
     assert outcome.stdout == "new\n", outcome.stderr
 
 
+@pytest.mark.parametrize("change", ELSEWHERE)
+def test_a_model_call_waits_for_any_side_effect_that_names_no_resource(provider, scripts, tmp_path, change):
+    weights = tmp_path / "weights.bin"
+    provider.answer = lambda request: {"text": "new" if weights.exists() else "old"}
+    with MockProvider(scripts) as other, MockProvider(scripts) as fixed:
+        other.answer = lambda request: {"text": len(other.log) > (request.path == "/job") and not weights.touch()}
+        provider.awaits = lambda: fixed.log
+        outcome = provider.run(f"""
+            import http.client, subprocess
+            OTHER, WEIGHTS = {other.url!r}, {str(weights)!r}
+            ask("first")
+            {ELSEWHERE[change]}
+            print(text(ask("after")))
+            tool(prefetch=True, quota="model", reads=())(post)("/generate", {{}}, url={fixed.url!r})
+        """)
+    assert outcome.stdout == "new\n", outcome.stderr
+    assert provider.prompts() == ["after"] or change == "a socket"  # A shadow does not foresee that one.
+
+
+def test_model_calls_run_in_order_beside_a_command_and_overlap_once_it_has_ended(provider, scripts, tmp_path):
+    weights, go = tmp_path / "weights", tmp_path / "go"
+
+    def answer(request):
+        if request.prompt == "then":
+            wait_until(lambda: "last" in provider.prompts())
+        return {"text": "new" if weights.exists() else "old"}
+
+    with MockProvider(scripts) as fixed:
+        provider.answer, provider.awaits = answer, lambda: fixed.log
+        outcome = provider.run(f"""
+            import subprocess
+            trainer = subprocess.Popen("until [ -e {go} ]; do sleep 0.01; done; touch {weights}", shell=True)
+            ask("first"), open("{go}", "w").close()
+            trainer.wait()
+            print(text(ask("after")))
+            tool(prefetch=True, quota="model", reads=())(post)("/generate", {{}}, url={fixed.url!r})
+            ask("then"), ask("last")
+        """)
+    assert outcome.stdout == "new\n" and sorted(provider.prompts()) == ["after", "last", "then"], outcome.stderr
+
+
+@pytest.mark.parametrize("prompt", ["f'file://{path}'", pytest.param("'which'", marks=UNNAMED_FILE)])
+def test_a_prompt_to_this_machine_waits_for_a_file_that_its_model_reads(provider, tmp_path, prompt):
+    weights, seen = tmp_path / "adapter.bin", []
+    provider.answer, provider.awaits = lambda request: seen.append(weights.exists()) or {"text": seen[-1]}, lambda: seen
+    outcome = provider.run(f"path = '{weights}'\nask('first'), open(path, 'w').close(), print(text(ask({prompt})))")
+    assert outcome.stdout == "True\n", outcome.stderr
+
+
 @pytest.mark.parametrize(
-    "write",
+    ("write", "mark"),
     [
-        "post('/hook', {}, url=OTHER)",
-        "tool(writes='outbox')(post)('/notify', {})",
-        "open('notes', 'w').close()",
-        "os.system('true')",
-        "ask('with a hosted tool', web_search_options={})",
+        ("post('/hook', {}, url=OTHER)", "models reads="),
+        ("os.system('true')", "models reads="),
+        ("post('/item', url=OTHER)", "GET */item peek"),
+        ("tool(writes='outbox')(post)('/notify', {})", "models"),
+        ("tool(writes='workspace')(os.system)('true')", "models"),
+        ("open('notes', 'w').close()", "models"),
+        ("ask('with a hosted tool', web_search_options={})", "models"),
     ],
 )
-def test_other_writes_hold_no_model_call_back(provider, scripts, write):
+def test_other_writes_hold_no_model_call_back(provider, scripts, write, mark):
     provider.awaits = lambda: "after" in provider.prompts()
     with MockProvider(scripts) as other:
-        outcome = provider.run(f"OTHER = {other.url!r}\nask('first')\n{write}\nask('after')")
+        outcome = provider.run(f"OTHER = {other.url!r}\nask('first')\n{write}\nask('after')", ["--prefetch", mark])
     assert outcome.code == 0 and [one.is_early for one in provider.log if one.prompt == "after"] == [True]
 
 

@@ -240,7 +240,8 @@ LANES = {
 
 @pytest.mark.parametrize("case", LANES)
 def test_lanes_send_no_side_effect_from_inside_a_tool(model, case):
-    model.compare("import contextlib\nfrom lookahead import tool\n" + textwrap.dedent(LANES[case]))
+    library = "import contextlib\nfrom lookahead import tool\n" + textwrap.dedent(LANES[case])
+    model.compare(library, mark="models reads=")
 
 
 def test_coroutines_that_a_tool_awaits_are_its_own(world):

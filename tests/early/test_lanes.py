@@ -69,7 +69,7 @@ class Model(ThreadingHTTPServer):
     def handle_error(self, *args):
         """A guess has been hung up on."""
 
-    def compare(self, library, held="item", script="import loops\nprint(loops.main())"):
+    def compare(self, library, held="item", script="import loops\nprint(loops.main())", mark="models"):
         """Assert that output, files and side effects are Python's, and return the prompts that were sent besides.
 
         The answer to each numbered `held` waits for the next to be asked, ever longer, until two have overlapped.
@@ -84,7 +84,7 @@ class Model(ThreadingHTTPServer):
         self.log, self.seconds, self.held, self.overlapped = [], 0, None, False
         plain, needed = self.scripts.plain(path, env=env), self.log
         self.log, self.seconds, self.held = [], 1.25 * LEAST_WAIT, held
-        ahead = self.scripts.ahead(path, options=["--prefetch", "models"], env=env, timeout=240)
+        ahead = self.scripts.ahead(path, options=["--prefetch", mark], env=env, timeout=240)
         assert (plain.code, ahead.code) == (0, 0), plain.stderr + ahead.stderr
         assert (ahead.stdout, ahead.stderr, files_in(ahead.cwd)) == (plain.stdout, plain.stderr, files_in(plain.cwd))
         assert [one for one in self.log if "act" in one] == [one for one in needed if "act" in one]
@@ -191,7 +191,7 @@ LOOPS = {
 
 @pytest.mark.parametrize("name", LOOPS)
 def test_items_overlap_and_nothing_else_is_sent(model, name):
-    assert model.compare(LOOPS[name]) == []
+    assert model.compare(LOOPS[name], mark="models reads=" if name == "side effects" else "models") == []
 
 
 def test_a_lane_goes_on_to_the_calls_that_follow_from_its_answer(model):
@@ -251,7 +251,7 @@ def test_a_mark_ends_with_its_tool_and_no_side_effect_runs_early(model):
         import loops
         from lookahead import tool
 
-        @tool(prefetch=True, quota="model")
+        @tool(prefetch=True, quota="model", reads=())
         def words(item):
             yield loops.post("/own", {"messages": [item]})["content"]
 

@@ -5,7 +5,6 @@ import sys
 
 import pytest
 from support.scripts import LOOKAHEAD
-from support.waiting import wait_until
 
 pytestmark = pytest.mark.xfail(raises=AssertionError)
 
@@ -76,28 +75,3 @@ def test_a_set_of_tuples_that_hold_none_has_its_order_again(scripts):
     script = scripts.write("from agent_tools import ask\nask(str({(letter, None) for letter in 'abcdefghij'}))")
     first = scripts.ahead(script, options=["--run-id", "r"])
     assert scripts.ahead(script, options=["--run-id", "r"], run=first.run, cwd=first.cwd).code == 0
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_a_model_call_waits_for_a_command_that_may_change_its_model(world):
-    world.answer = lambda request: request.body == "which" and world.state.get("first", "too early")
-    world.awaits = lambda: any(request.body == "<too early>" for request in world.log)
-    assert world.run("ask('first'), os.system('true')\nprint(ask(f'<{ask(\"which\")}>'))") == "<<answered>>\n"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_a_post_that_a_tool_leaves_to_a_task_while_it_awaits_another_is_a_side_effect(world):
-    world.answer = lambda request: request.path == "/page" and wait_until(lambda: world.sent("/act")) and None
-    printed = world.run("""
-        import httpx
-        from lookahead.core import marks
-
-        @tool(prefetch=True)
-        async def plan(client):
-            beside = asyncio.create_task(client.post(URL + "/act"))
-            await asyncio.create_task(client.get(URL + "/page"))
-
-        ask("first"), asyncio.run(plan(httpx.AsyncClient(trust_env=False)))
-        print(marks.runtime.journal.ledger.writes)
-    """)
-    assert printed == "1\n"

@@ -5,7 +5,7 @@ from support.waves import check_waves
 
 WRITE_ALL = """
 from lookahead import tool
-from wave_tools import post
+from wave_tools import ask_fixed as ask, post
 
 @tool
 def save(path, text):

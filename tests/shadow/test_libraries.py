@@ -173,6 +173,7 @@ def test_generators_in_c_start_each_pass_from_the_same_state(scripts, draw):
 def test_no_prompt_is_built_on_a_pipe_that_the_shadow_cannot_read(scripts):
     source = """
 import subprocess
+from wave_tools import ask_fixed as ask
 with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server:
     for n in range(4):
         print(ask(f"What to look up for {n}?"), file=server.stdin, flush=True)

@@ -1,4 +1,7 @@
-"""A loop's model calls overlap though each round has a side effect that it checks, or reads that have no mark."""
+"""A loop's model calls overlap though each round has a side effect that it checks, or reads that have no mark.
+
+Where the side effect could change a model, the model's mark says that it reads nothing.
+"""
 
 import textwrap
 
@@ -11,6 +14,7 @@ from lookahead.transport.routes import Routes
 
 HEAD = """
 import http, os, subprocess, time, urllib.request, requests
+from wave_tools import ask_fixed as ask
 URL = os.environ["FILES"] + "/write"
 def post(text):
     return requests.post(URL, json=["note", text])
@@ -123,7 +127,7 @@ class Site(_Handler):
 def run_peeking(scripts, source, waves=(), mark="GET */pages/* peek"):
     """Return what the script printed, the model's prompts and the site's GETs."""
     scripts.write(TOOLS, "wave_tools.py")
-    head = "import os, time, requests\nfrom wave_tools import ask\nSITE = os.environ['SITE']\n"
+    head = "import os, time, requests\nfrom wave_tools import ask_fixed as ask\nSITE = os.environ['SITE']\n"
     with Waves(waves) as model, Waves() as site:
         site.RequestHandlerClass, site.got = Site, []
         script = scripts.write(head + textwrap.dedent(source))
@@ -163,6 +167,7 @@ def test_only_a_plain_get_can_be_peeked_at(mark):
 POSTGRES = """
 import psycopg
 from psycopg.rows import dict_row
+from wave_tools import ask_fixed as ask
 db = psycopg.connect(LOGIN)
 db.execute("drop table if exists t; drop sequence if exists ids; create sequence ids")
 db.execute("create table t as select n, 'row ' || n as text, '' as reply from generate_series(1, 9) n")

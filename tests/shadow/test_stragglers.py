@@ -58,6 +58,7 @@ class SlowOneFirst(Straggler):
 
 def test_a_write_that_comes_to_light_cancels_no_call_on_a_later_read(scripts):
     source = """
+from wave_tools import ask_fixed as ask
 class Inbox:
     def file(self):
         ask(f"then {write('', 'filed')} {read('receipt')}")

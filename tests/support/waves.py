@@ -21,6 +21,10 @@ def post(path, prompt, reply, server="WAVES"):
 def ask(prompt, reply=None):
     return post("/ask", prompt, reply)
 
+@tool(prefetch=True, quota="model", reads=())
+def ask_fixed(prompt, reply=None):
+    return post("/ask", prompt, reply)
+
 @tool(prefetch=True, reads=lambda path: path)
 def read(path):
     return post("/read", path, None)

@@ -12,7 +12,7 @@ from lookahead.core.errors import PARKED
 MARKS = "--prefetch", "GET *"
 LISTENS = """
     def listen():
-        feed = urllib.request.urlopen(URL + "/{route}/job")
+        feed = urllib.request.urlopen(urllib.request.Request(URL + "/{route}/job", headers={headers}))
         is_open.set()
         for line in feed:
             heard.extend(line.split()[1:]), has_heard.set()
@@ -22,6 +22,7 @@ LISTENS = """
     is_open.wait(), {begin}, crash(), listener.join(), print(len(heard))
 """
 FIRST_EVENT = 'post("job/1"), has_heard.wait()'
+MCP = {"Accept": "text/event-stream", "MCP-Session-Id": "1"}
 UNSEEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that events were lost")
 ASTRAY = {
     "tools": """
@@ -40,6 +41,11 @@ LIBRARY = """
     import concurrent.futures, httpx._client as library
     exec(compile(sys.argv[2], library.__file__, "exec"), vars(library))
 """
+ON_THREAD = """
+    job = concurrent.futures.ThreadPoolExecutor().submit(post, "await/release/slow")
+    is_late = bool(library.is_late(job))
+    job.result()
+"""
 TIMEOUTS = {
     "task": (
         "import asyncio\nasync def is_late(job): return (await asyncio.wait([job], timeout=4))[1]",
@@ -52,15 +58,34 @@ TIMEOUTS = {
     is_late = asyncio.run(main())
         """,
     ),
-    "thread": (
-        "import concurrent.futures as futures\ndef is_late(job): return futures.wait([job], timeout=4)[1]",
-        """
-    job = concurrent.futures.ThreadPoolExecutor().submit(post, "await/release/slow")
-    is_late = bool(library.is_late(job))
-    job.result()
-        """,
+    "futures": ("import concurrent.futures as futures\ndef is_late(job): return futures.wait([job], 4)[1]", ON_THREAD),
+    "event": (
+        "import threading\ndef is_late(job):\n done = threading.Event()\n"
+        " job.add_done_callback(lambda _: done.set())\n return not done.wait(4)",
+        ON_THREAD,
+    ),
+    "join": (
+        "import threading\ndef is_late(job):\n thread = threading.Thread(target=job.result)\n"
+        " thread.start(), thread.join(4)\n return thread.is_alive()",
+        ON_THREAD,
     ),
 }
+HELPED = """
+    import contextvars, concurrent.futures
+    def copied(): return contextvars.copy_context().run, post, "hold/act"
+    def watch(): urllib.request.urlopen(URL + "/await/hold/act"), crash()
+    threading.Thread(target=watch).start()
+    @tool(prefetch=True)
+    async def plan():
+        {body}
+        return helper
+    async def main():
+        helper = await plan()
+        await helper if asyncio.isfuture(helper) else helper.result()
+    asyncio.run(main())
+"""
+TASK = 'helper = asyncio.create_task(send("hold/act")); await asyncio.create_task(send("await/hold/act?tool"))'
+JOB = 'helper = concurrent.futures.ThreadPoolExecutor().submit(*copied()); post("await/hold/act?tool")'
 
 
 @pytest.fixture
@@ -105,15 +130,17 @@ def test_a_lookup_is_no_older_than_the_event_that_the_script_waited_for(run, ser
 
 
 @pytest.mark.parametrize(
-    ("route", "begin"),
+    ("route", "begin", "headers"),
     [
-        pytest.param("events", FIRST_EVENT, id="events"),
-        pytest.param("events", 'post("begin")', id="silent", marks=UNSEEN),
-        pytest.param("lines", FIRST_EVENT, id="lines", marks=UNSEEN),
+        pytest.param("events", FIRST_EVENT, {}, id="events"),
+        pytest.param("events", 'post("begin")', {}, id="silent"),
+        pytest.param("lines", FIRST_EVENT, {}, id="lines"),
+        pytest.param("events", 'urllib.request.urlopen(URL + "/job/1"), has_heard.wait()', {}, id="no side effect"),
+        pytest.param("events", 'post("begin")', MCP, id="silent MCP", marks=UNSEEN),
     ],
 )
-def test_a_resume_parks_rather_than_lose_a_feeds_events(run, server, route, begin):
-    source = LISTENS.format(route=route, begin=begin)
+def test_a_resume_parks_rather_than_lose_a_feeds_events(run, server, route, begin, headers):
+    source = LISTENS.format(route=route, begin=begin, headers=headers)
     run(source, *MARKS, "--sequential", is_first=True)
     server.awaits("hung-up/job"), server.add("job/2"), server.add("job/end")
     outcome = run(source, *MARKS, "--sequential")
@@ -174,10 +201,34 @@ def test_the_replay_of_a_task_sends_no_telemetry(run, server):
     assert server.events == ["collect", "step", "last", "collect"]
 
 
+@pytest.mark.parametrize("body", [TASK, JOB], ids=["task", "thread"])
+def test_a_post_that_a_tool_leaves_to_a_helper_is_not_repeated(run, server, body):
+    run(HELPED.format(body=body), *MARKS, "--sequential", is_first=True)
+    server.holds = False
+    server.add("hold/act?tool")
+    outcome = run(HELPED.format(body=body), *MARKS, "--sequential")
+    assert (outcome.code, server.events.count("hold/act")) == (PARKED, 1), outcome.stderr
+
+
 @pytest.mark.parametrize(
-    "how",
-    ["task", pytest.param("thread", marks=pytest.mark.xfail(raises=AssertionError, reason="it is not recorded"))],
+    "body",
+    [
+        TASK + "; await helper",
+        JOB + "; helper.result()",
+        JOB + "; list(concurrent.futures.as_completed([helper]))",
+        "await (helper := asyncio.gather(asyncio.to_thread(post, 'hold/act')))",
+    ],
+    ids=["task", "result", "as_completed", "to_thread"],
 )
+def test_a_post_that_a_tool_comes_to_wait_for_is_its_own(run, server, body):
+    run(HELPED.format(body=body), *MARKS, "--sequential", is_first=True)
+    server.holds = False
+    server.add("hold/act?tool")
+    outcome = run(HELPED.format(body=body), *MARKS, "--sequential")
+    assert (outcome.code, server.events.count("hold/act")) == (0, 2), outcome.stderr
+
+
+@pytest.mark.parametrize("how", TIMEOUTS)
 def test_a_librarys_timeout_goes_off_again_on_replay(run, server, how):
     library, source = TIMEOUTS[how]
     # Telemetry leaves no step, so only the timeout can keep the answer back on replay.

@@ -61,6 +61,11 @@ class Tool:
         self.function, self.prefetch, self.quota, self.reads, self.writes = function, prefetch, quota, reads, writes
         self.name: str = getattr(function, "__qualname__", type(function).__qualname__)
 
+    @property
+    def reads_nothing(self) -> bool:
+        """Whether the mark says so, with an empty `reads`."""
+        return self.reads in ((), [])
+
     def layers(self) -> list[Any]:
         """The marked function, and those that it decorates."""
         layers = [self.function]

@@ -57,7 +57,10 @@ EXPLAINED = {
         "the call was found, but may read what a side effect before it writes",
         "If it does not, name what each touches with reads= and writes= in their marks.",
     ),
-    SERVER: ("the call was found, but follows a request that may have changed its model's server", ""),
+    SERVER: (
+        "the call was found, but follows a side effect or a poll that may have changed its model",
+        "give the side effect a @tool(writes=...), or the model's mark an empty reads",
+    ),
     FIRST: ("lookahead begins at the script's first call", ""),
     CHAIN: ("the request needed the result of an earlier call", ""),
     EFFECT: ("the call needed the value of a side effect, which runs only when the script comes to it", ""),

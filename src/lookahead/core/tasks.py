@@ -64,6 +64,8 @@ def _told_by(link: Any, asyncio: Any) -> list[Any]:
         return [callback for callback, _ in link._callbacks or ()]
     if issubclass(type(link), asyncio.Queue):  # As in `as_completed`.
         return list(link._getters)
+    if issubclass(type(link), sys.modules["concurrent.futures"].Future):  # A pool's job, as in `to_thread`.
+        return list(link._done_callbacks)
     if type(link) is partial:
         return [link.func, *link.args]
     if type(link) is FunctionType:

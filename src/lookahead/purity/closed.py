@@ -12,7 +12,7 @@ import sys
 from types import CodeType, FunctionType, ModuleType
 
 from lookahead.core import chance, copies, stubs
-from lookahead.core.identity import OUTSIDE, digest
+from lookahead.core.identity import FIXED, OUTSIDE, UNADDRESSED, digest
 from lookahead.core.marks import Tool
 
 TYPE_CHECKING = False
@@ -281,7 +281,9 @@ def has_room(tool: Tool) -> bool:
 
 def reads(tool: Tool) -> tuple[str, ...]:
     """What a closed function reads besides its marks."""
-    return (OUTSIDE,) * (connects(tool) and tool.quota != "model")
+    if not connects(tool):
+        return ()
+    return (OUTSIDE,) if tool.quota != "model" else (UNADDRESSED, FIXED) if tool.reads_nothing else (UNADDRESSED,)
 
 
 def is_closed(tool: Tool) -> bool:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 
-from lookahead.core.messages import MAX_RESULT, Failure, Head, Headers, Part
+from lookahead.core.messages import MAX_RESULT, Failure, Head, Headers, Part, Request
 
 MAX_UPLOAD = 32 << 20
 """A larger request body is left to the script's own transport."""
@@ -57,6 +57,13 @@ def declared_length(headers: Headers) -> int | None:
 
 def is_chunked(headers: Headers) -> bool:
     return header(headers, "transfer-encoding").lower().endswith("chunked")
+
+
+def only_listens(request: Request) -> bool:
+    """MCP keeps such a stream open for its server's notices. It changes nothing, and has no outcome to wait for."""
+    headers = request.headers
+    is_stream = request.method == "GET" and "text/event-stream" in header(headers, "accept")
+    return is_stream and bool(header(headers, "mcp-session-id") or header(headers, "mcp-protocol-version"))
 
 
 def has_events(head: Head) -> bool:

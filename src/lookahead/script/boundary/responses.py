@@ -32,7 +32,7 @@ from lookahead.core.messages import (
 from lookahead.core.tuples import NamedTuple
 from lookahead.dialects import asks_model
 from lookahead.process import origin
-from lookahead.process.threads import RLock, get_ident
+from lookahead.process.threads import RLock, get_ident, pause
 from lookahead.record import facts
 from lookahead.script.boundary import overdue
 from lookahead.script.boundary.own_responses import OwnResponse
@@ -81,6 +81,8 @@ _RETRY = (
     "a restart, a move, a folder's transfer or a wait for a quota may have used up its deadline. So this may be a "
     "retry that would repeat it. If so, settle this one as the first turned out, and otherwise as not done"
 )
+_TOOLS_PATIENCE = 10.0  # Seconds for which a resumed tool may do nothing, and yet not wait for its helper's request.
+_LEFT_BY_TOOL = "was cut short, and may have taken effect. Its tool does not wait for it, so no mark covers it"
 _LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
 
@@ -113,18 +115,10 @@ def is_loopback(request: Request) -> bool:
     return host.startswith(_LOOPBACK) or host.partition(":")[0].endswith(".localhost")
 
 
-def only_listens(request: Request) -> bool:
-    """MCP keeps such a stream open for its server's notices. It changes nothing, and has no outcome to wait for."""
-    headers = request.headers
-    is_stream = request.method == "GET" and "text/event-stream" in framing.header(headers, "accept")
-    return is_stream and bool(
-        framing.header(headers, "mcp-session-id") or framing.header(headers, "mcp-protocol-version")
-    )
-
-
 def _is_ping(request: Request, data: bytes) -> bool:
     """Whether it has only comments, with which an MCP server keeps that stream alive, and which its client drops."""
-    return data.startswith(b":") and only_listens(request) and all(line[:1] in b":" for line in data.splitlines())
+    is_comment = data.startswith(b":") and all(line[:1] in b":" for line in data.splitlines())
+    return is_comment and framing.only_listens(request)
 
 
 def _is_our_fault(message: Any) -> bool:
@@ -151,8 +145,16 @@ class Response:
     """An `Exchange`. Creating it waits until the request has a sender, or its first part."""
 
     def __init__(
-        self, parts: Requests, visit: Visit, call: Call, request: Request, direct: Callable[[], Exchange]
+        self,
+        parts: Requests,
+        visit: Visit,
+        call: Call,
+        request: Request,
+        direct: Callable[[], Exchange],
+        is_tools_own: Callable[[], bool] | None,
     ) -> None:
+        """With `is_tools_own`, a tool's mark was taken to cover the request though the tool was not waiting for it."""
+        self._is_tools_own = is_tools_own
         self._steps, step, earlier = visit.steps, visit.step, visit.earlier
         self._parts, self._visit, self._scope, self._step, self._request = parts, visit, visit.scope, step, request
         self._is_replayed = bool(earlier)
@@ -204,9 +206,23 @@ class Response:
             is_harmless = self._may_repeat or self._request.method in _POLLS
             if step.write and not (is_harmless or self._visit.verdict == verdicts.NOT_DONE):
                 self._refuse_retry()
+            if self._is_tools_own and self._is_replayed and not self._steps.history.was_answered(step.number):
+                self._await_tool(self._is_tools_own)
             self._ask(call, direct)
             while self._may_repeat and self._inbox and _is_our_fault(self._inbox[0]):
                 self._repeat(call, direct)
+
+    def _await_tool(self, is_tools_own: Callable[[], bool]) -> None:
+        """Go on once the tool waits for this request. If it never does, the request was a side effect, so park."""
+        link, body, since = self._parts.link, self._scope.body, monotonic()
+        while not is_tools_own():
+            if self._is_given_up:
+                raise _GivenUp
+            if link.in_flight or self._steps.strands.asleep or not self._steps.order.is_over:
+                since = monotonic()
+            if not body or body.has_ended or monotonic() > since + _TOOLS_PATIENCE:
+                self._visit.park(_LEFT_BY_TOOL)
+            pause(_LOOK_SECONDS)
 
     def _refuse_retry(self) -> None:
         parts, kind = self._parts, facts.BLAMED_RETRY.of(self._step.key)

@@ -32,6 +32,11 @@ class History:
         self.last_act: int = max((step.number for step in effects if not _is_model_call(step)), default=0)
         """As `last_effect`, leaving out the calls of models."""
         self._left_out = _left_out(past, steps)
+        self._answered = {wait[0] for wait in past.wakes if type(wait) is tuple and len(wait) == 2}
+
+    def was_answered(self, number: int) -> bool:
+        """Tell whether a thread or task has had a part of the answer to this request."""
+        return number in self._answered
 
     def left_out_after(self, name: str, number: int) -> int:
         """Return the first later crossing of this name that a settlement has taken out of replay, or 0."""

@@ -15,7 +15,7 @@ from lookahead.core.locks import plain_acquire
 from lookahead.process import origin
 from lookahead.process.origin import is_users
 from lookahead.script.patches import wrap
-from lookahead.script.threads import locks
+from lookahead.script.threads import library_timeouts, locks
 from lookahead.script.threads.waiting import woke
 
 TYPE_CHECKING = False
@@ -53,6 +53,9 @@ def install(steps: Steps, threading: Any) -> None:
             return wait(condition, timeout)
         if timeout is not None and _is_scripts(sys._getframe()):
             return _timed(steps, condition, partial(rest_in, wait, condition), timeout)
+        if timeout is not None:
+            is_met = partial(rest_in, wait, condition, timeout)
+            return library_timeouts.wait_in_order(steps, is_met, timeout, partial(_released, condition))
         outcome = rest_in(wait, condition, timeout)
         if _is_own(sys._getframe()):
             _take_again(steps, condition)

@@ -15,7 +15,7 @@ from zlib import crc32
 from lookahead.process.origin import is_users, place, users_frame
 from lookahead.script.boundary import awaited, stalls
 from lookahead.script.patches import wrap
-from lookahead.script.threads import task_slots
+from lookahead.script.threads import library_timeouts, task_slots
 from lookahead.transport import in_own_transport
 
 TYPE_CHECKING = False
@@ -29,7 +29,6 @@ if TYPE_CHECKING:
     from lookahead.script.threads.strands import Strand
 
 _STAND_INS = "lookahead.script.ordering."  # The one for `asyncio.sleep` is there.
-_SHORTEST_OF_LIBRARY = 0.5  # Seconds. A library's shorter timeouts pace its loops, and replay must not wait them out.
 _GO_BETWEENS = "asyncio.", "anyio.", "contextlib", "tenacity"  # They set timers for the script, not for themselves.
 
 
@@ -75,7 +74,7 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         elif is_new and strand.is_task and not in_own_transport.get() and stalls.is_timeout(callback, bool):
             function = _library_function(sys._getframe(2))
             number = strand.next("timeout", function, scope.number)
-            if seconds < _SHORTEST_OF_LIBRARY:
+            if seconds < library_timeouts.SHORTEST:
                 return call_at(loop, when, callback, *args, context=context)
             wait = scope.number, strand.name, "timeout", function, number
             ticks = steps.order.wake_librarys_timer(wait, strand, seconds)

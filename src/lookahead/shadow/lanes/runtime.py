@@ -160,7 +160,7 @@ class LaneRuntime(ShadowRuntime):
         if digests.receipt_in(request):
             S.finish(False)
         call = call._replace(line=body.line if isinstance(body := S.body, _Call) else self._line())
-        reads += self._routes.unmarked_reads(request, call.quota)
+        reads += self._routes.unmarked_reads(request, call.quota, S.body.tool if S.body else None)
         (idle, blocks), (idle_before, blocks_before) = _idleness(), self._last_answered
         if blocks > blocks_before and idle - idle_before > _BLOCKED:
             S.ledger.pause()  # The script has waited by other means than a sleep, so no later lookup goes early.

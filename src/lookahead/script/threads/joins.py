@@ -1,0 +1,54 @@
+"""Whether one thread is waiting for another's work, as their stacks show."""
+
+from __future__ import annotations
+
+import sys
+
+from lookahead.process.threads import get_ident
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+    from types import FrameType
+
+# By function of the standard library: the variable that has the threads or futures for which it waits.
+_WAITS = {
+    ("threading", "Thread.join"): "self",
+    ("concurrent.futures._base", "Future.result"): "self",
+    ("concurrent.futures._base", "Future.exception"): "self",
+    ("concurrent.futures._base", "wait"): "fs",
+    ("concurrent.futures._base", "as_completed"): "fs",
+}
+_WORKS = {("threading", "Thread._bootstrap_inner"): "self", ("concurrent.futures.thread", "_WorkItem.run"): "self"}
+
+
+def own_work() -> list[object]:
+    """This thread, and the future of the pool's job that it is doing."""
+    return _work_of(sys._getframe())
+
+
+def is_joined_by(thread: int) -> bool:
+    """Whether that thread is waiting for this one, or for others that are."""
+    stacks = sys._current_frames()
+    work = _work_of(stacks.pop(get_ident()))
+    awaited = {ident: list(_found(frame, _WAITS)) for ident, frame in stacks.items()}
+    for job in work:  # It grows meanwhile.
+        for ident in [ident for ident, jobs in awaited.items() if any(job is one for one in jobs)]:
+            if ident == thread:
+                return True
+            del awaited[ident]
+            work += _work_of(stacks[ident])
+    return False
+
+
+def _work_of(frame: FrameType) -> list[object]:
+    found = _found(frame, _WORKS)
+    return [vars(one)["future"] if type(one).__name__ == "_WorkItem" else one for one in found if one is not None]
+
+
+def _found(frame: FrameType | None, variables: dict[tuple[str, str], str]) -> Iterator[object]:
+    while frame:
+        if name := variables.get((frame.f_globals.get("__name__", ""), frame.f_code.co_qualname)):
+            value = frame.f_locals.get(name)
+            yield from value.copy() if type(value) is set else [value]
+        frame = frame.f_back
