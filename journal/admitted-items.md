@@ -5,7 +5,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 
 | Item | What it is | Outcome | Evidence |
 |---|---|---|---|
-| script 1 | A global's file or `__del__` at exit | Files fixed; `__del__` open | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) has the failed attempt |
+| script 1 | A global's file or `__del__` at exit | fixed | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) |
 | script 2, cluster 38 | A token made from the clock is old after a resume | within the brief | It is what Python sends after a pause of that length. `transport/test_as_the_client_would.py` |
 | script 3 | what C code read differs on a resume | fixed for opens and listings (park); open for stat, access and draws | test_files_of_c_code.py; xfail in test_files_still_open.py |
 | script 4, 10, 21, 23, 25, 37, 39; cluster 25, 32, 33, 44, 47 | Calls asked again, both tries shown, `displaced`, addresses, telemetry, runners' variables, and submits with no id | not tried | |
@@ -104,4 +104,4 @@ The models that tested each part left leads. This table has the outcomes of thos
 | leads, batches | `delete --batch` takes rows past their limit without --force | fixed (a batch repeated with a higher limit is still refused on a cluster) | journal/bugs/batch_past_its_limit_is_deleted_unforced.md |
 | leads, operator | `prune` deletes the finished rows of a running batch | not tried; its queued rows are fixed | journal/bugs/prune_deletes_queued_rows.md |
 | leads, moves | Relief of slow nodes was not tried | fixed | Tried with connectors; a tryout sent log records: journal/bugs/tryout_sends_log_handlers_requests.md |
-| leads, clients | MCP and agent frameworks were not tried | open | Fixed except some cut feeds and libraries' timeouts on threads: tests/transport/test_feeds_and_tasks.py |
+| leads, clients | MCP and agent frameworks were not tried | open | Fixed except two kinds of cut feed: tests/transport/test_feeds_and_tasks.py |

@@ -1,7 +1,6 @@
 """A body that sends by a way that is not recorded cannot run again, and one that reads such an input may differ."""
 
 import socket
-import sys
 import threading
 
 import pytest
