@@ -123,6 +123,15 @@ def test_a_queued_row_of_a_resumed_batch_is_not_deleted(place):
     assert place.end() == ["finished"] * 2 and place.seen["/pay/b"] == 1
 
 
+def test_prune_leaves_the_finished_rows_of_a_running_batch(place):
+    place.submit("print(sys.argv[2]); sys.argv[2] == 'b' and send('held/look')", "ab")
+    wait_until(lambda: place.states() == ["finished", "running"])
+    place.client.prune(0)
+    assert place.end() == ["finished"] * 2
+    assert [row.stdout for row in place.client.results(place.name)] == [b"a\n", b"b\n"]
+    wait_until(lambda: (place.client.prune(0), place.states())[1] == ["deleted"] * 2)
+
+
 @LOCAL
 def test_a_row_whose_run_was_deleted_does_not_start_afresh(place):
     place.queue_the_second()
@@ -163,6 +172,35 @@ def test_no_retry_passes_over_what_a_run_did_after_its_first_retry(place):
     assert [client.wait(client.retry(run, mended)).code for _ in range(2)] == [0, 0] and place.seen["/pay/a"] == 1
 
 
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_a_run_parks_once_another_of_its_line_has_been_let_go_on(place, rounds):
+    client = place.client
+
+    def cancel_in_its_lookup(run, count):
+        wait_until(lambda: place.seen["/held/look/a"] == count)
+        if count == 2:
+            client.resume(place.first)
+            assert client.wait(place.first).code == 75
+            with pytest.raises(Conflict, match="retry1 is running"):
+                client.settle(place.first, done=False)
+        client.cancel(run)
+
+    place.submit("send('held/look'); send('pay', b'1')")
+    cancel_in_its_lookup(goes_on := place.first, 1)
+    cancel_in_its_lookup(other := client.retry(place.first), 2)
+    client.settle(goes_on, done=False)
+    if rounds == 2:
+        cancel_in_its_lookup(goes_on, 3)
+        goes_on, other = other, goes_on
+        client.resume(goes_on)
+        assert client.wait(goes_on).code == 75
+        client.settle(goes_on, done=False)
+    place.go.set()
+    assert client.wait(goes_on).code == 0
+    client.resume(other)
+    assert client.wait(other).code == 75 and place.seen["/pay/a"] == 1
+
+
 def test_a_sender_that_has_yet_to_report_a_cancelled_run_holds_back_its_retry():
     store, queue = AsyncMock(), AsyncMock()
     store.unheard.return_value, store.open_intents.return_value, queue.owner.return_value = {}, [1], "gateway2/a"
@@ -179,7 +217,7 @@ def test_a_sender_that_has_yet_to_report_a_cancelled_run_holds_back_its_retry():
 
 
 @LOCAL
-@pytest.mark.parametrize("verb", ["retry", "cancel"])
+@pytest.mark.parametrize("verb", ["retry", "cancel", "both"])
 def test_a_command_that_outlives_its_script_is_not_forgotten(place, verb, tmp_path):
     command = "echo $$ > pid; while [ ! -e end ]; do sleep 0.05; done"
     script = place.write(f"subprocess.run({command!r}, shell=True, cwd={str(tmp_path)!r})")
@@ -190,14 +228,14 @@ def test_a_command_that_outlives_its_script_is_not_forgotten(place, verb, tmp_pa
         running.kill()
         running.wait()
         assert place.client.wait("a").run.state == "interrupted"
-        if verb == "cancel":
-            place.client.cancel("a")
-            wait_until(lambda: birth(stray.pid) is None)
-        else:
+        if verb != "cancel":
             retry = place.client.retry("a")
             assert place.client.wait(retry).code == 75
             with pytest.raises(Conflict, match="still running"):
                 place.client.settle(retry, done=False)
+        if verb != "retry":
+            place.client.cancel("a")
+            wait_until(lambda: birth(stray.pid) is None)
     finally:
         (tmp_path / "end").touch()
 
@@ -227,6 +265,25 @@ def test_a_repeated_retry_of_a_batch_repeats_its_side_effects_once(place):
         statuses.append(place.api(f"/batches/{place.name}/retry", {"repeat_effects": True} | more).status_code)
     place.end()
     assert statuses == [200, 409, 200, 409] and place.seen["/mail/a"] == 3
+
+
+@CLUSTER
+def test_a_batchs_retry_that_its_twin_has_overtaken_repeats_nothing(place, monkeypatch):
+    place.submit("import time; send('mail', str(time.time()).encode()); sys.exit(1)")
+    place.end()
+    slow = Client(place.cluster.config)
+
+    def overtaken(*args, results=slow._batches.results):
+        if not place.client.batch(place.name).turn:
+            place.client.retry_batch(place.name, repeat_effects=True)
+            place.end()
+        return results(*args)
+
+    monkeypatch.setattr(slow._batches, "results", overtaken)
+    with pytest.raises(Conflict, match="resumed or retried"):
+        slow.retry_batch(place.name, repeat_effects=True)
+    place.end()
+    assert place.seen["/mail/a"] == 2
 
 
 @CLUSTER

@@ -530,17 +530,21 @@ class Client:
 
     def retry_batch(
         self,
-        name: str,
+        name: str | BatchStatus,
         script: Path | Shipment | None = None,
         *,
         env: Mapping[str, str] | None = None,
         repeat_effects: bool = False,
     ) -> BatchStatus:
-        """As `retry` for each failed run of a batch, whose results then show the new runs. It resumes the batch too."""
+        """As `retry` for each failed run of a batch, whose results then show the new runs. It resumes the batch too.
+
+        Given a batch as `batch` returned it, this refuses if that has been resumed or retried since.
+        """
         from lookahead.record.bequest import ids_before
         from lookahead.store.batches import FAILURES, run_id
 
-        batch = _if_whole(self.batch(name))
+        batch = _if_whole(self.batch(name) if isinstance(name, str) else name)
+        name, runs = batch.name, list[str]()
         code = self._code_to_retry(script, env, self.batch_args(name) if script else ())
         if self.config is None and batch.is_active:
             raise Conflict(f"batch {name} is running: wait for its end or cancel it, and then retry it")
@@ -551,13 +555,18 @@ class Client:
         if self.config and (code or env or repeat_effects):
             for result in self._batches.results(batch, ("cancelled",), False):
                 if result.run.id != run_id(name, result.number):  # A command that was cut off may have made this one.
-                    self._prepare_retry(ids_before(result.run.id)[-1], code, env, repeat_effects, waits=True)
+                    runs.append(ids_before(result.run.id)[-1])
                 elif (code or env) and result.run.own_epochs:  # A resume would go on with the old code.
-                    self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
+                    runs.append(result.run.id)
         for result in self._batches.results(batch, FAILURES, False):
             has_run = result.run.turn or result.run.epoch  # Resuming the batch starts or resumes the others.
             if has_run and result.run.state != "interrupted":
-                self._prepare_retry(result.run.id, code, env, repeat_effects, waits=True)
+                runs.append(result.run.id)
+        # No retry starts before the batch's next turn, so none of these is one that a twin of this request has made.
+        if (now := self.batch(name)).turn != batch.turn or now.ticket != batch.ticket:
+            raise Conflict(f"batch {name} has been resumed or retried meanwhile: look at it before you retry it")
+        for run in runs:
+            self._prepare_retry(run, code, env, repeat_effects, waits=True)
         return self.resume_batch(name)
 
     def delete_batch(self, name: str, force: bool = False) -> None:

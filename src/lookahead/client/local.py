@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import fcntl
+import math
 import os
 import signal
 import subprocess
@@ -106,7 +107,7 @@ class Local:
                 return
             time.sleep(_POLL_SECONDS)
 
-    def cancel(self, run: str, force: bool = False) -> None:
+    def cancel(self, run: str, force: bool = False, spares_commands: bool = False) -> None:
         local_rows.take_back(run)
         holds_within(_STOP_SECONDS, lambda: not local_rows.is_driven(run, "running") or self.run(run).state in ACTIVE)
         now = self.run(run)
@@ -120,17 +121,25 @@ class Local:
 
             kill_family(pid)  # As on a cluster. A handler could make the run count as finished.
             holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
-        else:
+        elif not spares_commands:
             self._kill_strays(run)
 
     def _kill_strays(self, run: str) -> None:
-        """End the commands that have outlived a killed script. Those of its retry could not be told from them."""
+        """End the commands that have outlived a killed script. Only their age tells them from those of its retries."""
         from lookahead.client import strays
-        from lookahead.record.bequest import next_id
 
-        if not os.path.exists(run_folder(next_id(run))):
-            for pid in strays.of_unended_commands(spool.read(spool.trail_of(run))):
-                strays.kill_family(pid)
+        began, saved = self.run(run).submitted, spool.read(spool.trail_of(run))
+        later = (other.submitted for other, _ in self._others_in_line(run, saved) if other.submitted > began)
+        for pid in strays.of_unended_commands(saved, until=min(later, default=math.inf)):
+            strays.kill_family(pid)
+
+    def _others_in_line(self, run: str, saved: Sequence[bytes]) -> Iterator[tuple[Run, list[bytes]]]:
+        """Yield the runs that this one is a retry of, and its own retries, each with its trail."""
+        from lookahead.record import lineage
+
+        for name in (line := lineage.Line(run, saved)):
+            if line.has(entries := spool.read(spool.trail_of(name))):
+                yield self.run(name), entries
 
     def cancel_all(self, state: str | None, submitter: str | None, script: str | None, force: bool) -> Sequence[str]:
         _refuse_submitter(submitter)
@@ -158,7 +167,7 @@ class Local:
         for run in self.runs(sys.maxsize, None):
             with suppress(FileNotFoundError):  # Something else has just deleted it.
                 is_chosen = (state := kept_as(run)) in states and _last_used(run) <= before
-                if is_chosen and not local_rows.is_driven(run.id, "waiting"):
+                if is_chosen and not local_rows.is_driven(run.id):
                     counts[state] += dry or self._delete_unless_resumed(run)
         return dict(+counts)
 
@@ -203,10 +212,19 @@ class Local:
                 f"the command that parked run {run.id} is still running, as process {', '.join(map(str, pids))}: wait "
                 "for it or end it, and look again at what it did. If that is another process, add --force"
             )
+        self._warn_others(run.id, saved, entry)
         with locked(_file(run.id, "lock")):  # No attempt writes the trail meanwhile.
             if len(spool.read(spool.trail_of(run.id))) != len(saved):
                 raise Conflict(f"run {run.id} has been started again meanwhile: see `lookahead show`")
             spool.append(run.id, entry)
+
+    def _warn_others(self, run: str, saved: Sequence[bytes], settlement: bytes) -> None:
+        from lookahead.record import lineage
+
+        for other, entries in self._others_in_line(run, saved) if lineage.lets_go_on(saved, settlement) else ():
+            if warning := lineage.warning_of(run, other, entries):
+                with locked(_file(other.id, "lock")):
+                    spool.append(other.id, warning)
 
 
 @contextmanager

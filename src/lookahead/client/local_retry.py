@@ -51,7 +51,7 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
         if (warning := lineage.warning(found, _trail(run))) and found.state != "running":
             _warn(run, warning)
         if found.state == "parked":
-            runs.cancel(run)
+            runs.cancel(run, spares_commands=True)
         if heading.request == request:
             return new
         run = new

@@ -10,11 +10,12 @@ from lookahead.core.errors import UsageError
 from lookahead.store.local_batches import BatchFile, folder_of
 
 
-def is_driven(run: str, outcome: str) -> bool:
-    """Tell whether the run's row has this outcome, in a batch that is running."""
+def is_driven(run: str, outcome: str | None = None) -> bool:
+    """Tell whether the run has a row in a batch that is running, with this outcome or by default with any."""
     return any(
-        file.outcome(number, run) == outcome and file.state().state == "running" and file.has_driver()
+        outcome in (None, found) and file.state().state == "running" and file.has_driver()
         for file, number in _row_of(run)
+        if (found := file.outcome(number, run))
     )
 
 

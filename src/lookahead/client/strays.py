@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import signal
 import sys
@@ -42,17 +43,17 @@ def still_at(key: str, saved: Sequence[bytes]) -> list[int]:
     return _marked(entries[0].seed, 0 if bequest.heading_of(saved) else steps[-1].time)
 
 
-def of_unended_commands(saved: Sequence[bytes]) -> list[int]:
-    """The run's processes that began with or after a command whose exit the record lacks, and still run."""
+def of_unended_commands(saved: Sequence[bytes], until: float) -> list[int]:
+    """The run's live processes that began with or after a command whose exit the record lacks, but before `until`."""
     entries = [trail.decode(entry) for entry in saved]
     began = {one.number: one.time for one in entries if type(one) is trail.Step and one.name == "subprocess"}
     for note in (notes.read(note) for one in entries if type(one) is trail.Files for note in one.notes):
         if note.kind == notes.PROCESS and events.read(note.event).kind == events.EXIT:
             began.pop(note.number, None)
-    return _marked(entries[0].seed, min(began.values())) if began else []
+    return _marked(entries[0].seed, min(began.values()), until) if began else []
 
 
-def _marked(seed: bytes, since: float) -> list[int]:
+def _marked(seed: bytes, since: float, until: float = math.inf) -> list[int]:
     if sys.platform != "linux":
         return []
     booted, found = time.time() - time.clock_gettime(_CLOCK_BOOTTIME), []
@@ -60,7 +61,7 @@ def _marked(seed: bytes, since: float) -> list[int]:
         with suppress(OSError):
             if leftovers.is_marked(pid, seed) and (born := leftovers.birth(pid)):
                 is_ours = b"LOOKAHEAD_HEIR=" in Path(f"/proc/{pid}/environ").read_bytes()
-                if not is_ours and booted + (born + 1) / os.sysconf("SC_CLK_TCK") >= since:
+                if not is_ours and since <= booted + (born + 1) / os.sysconf("SC_CLK_TCK") < until:
                     found.append(pid)
     return found
 

@@ -194,7 +194,10 @@ class Desk:
             await self._queue.accept_lost_record(run, epoch, turn, ticket)  # That doubt is not in the trail.
         else:
             if entry is not None:
-                row = trail_row(Trail(len(Record(await self.store.rows(run, [Kind.TRAIL])).trail), (entry,)))
+                saved = Record(await self.store.rows(run, [Kind.TRAIL])).trail
+                if (found.state, found.epoch) == ("parked", epoch):
+                    await self._reruns.warn_others(run, saved, entry)
+                row = trail_row(Trail(len(saved), (entry,)))
             await self._queue.reopen(run, epoch, row and self.store.cipher.close_row(run, row), turn, ticket)
         self._peers.hurry()
         if ticket is None or (found := await self.run(run)).turn == ticket.hex():

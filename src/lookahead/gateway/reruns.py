@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from lookahead.core import job
 from lookahead.core.api import Conflict
@@ -57,6 +57,19 @@ class Reruns:
                     f"follow that run, or retry {new} to make its side effects once more"
                 )
             run = new
+
+    async def warn_others(self, run: str, saved: Sequence[bytes], settlement: bytes) -> None:
+        """Call before a settlement is added to the trail that a run has `saved`."""
+        if not await asyncio.to_thread(lineage.lets_go_on, saved, settlement):
+            return
+        for name in (line := lineage.Line(run, saved)):
+            other = await self._store.run(name)
+            if not (other and line.has(entries := await self._trail(name) or [])):
+                continue
+            if warning := await asyncio.to_thread(lineage.warning_of, run, other, entries):
+                await self._queue.add_to_stopped(other, trail_row(Trail(len(entries), (warning,))))
+                if warning not in (await self._trail(name) or [])[len(entries) :]:
+                    raise Conflict(f"run {run} was not settled, since another command changed {name} first")
 
     async def _refuse_stale(self, run: str, retry: str) -> None:
         if entries := await self._trail(retry):

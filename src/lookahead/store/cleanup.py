@@ -33,8 +33,9 @@ _QUIET = f"""
 _CHOSEN = f"""
     state IN (%(state)s, CASE %(state)s WHEN 'interrupted' THEN 'finished' END)
     AND (state <> 'finished' OR {PASSED_LIMIT} = (%(state)s = 'interrupted'))
-    AND submitter = coalesce(%(submitter)s, submitter) AND NOT {_AWAITS_TURN}
+    AND submitter = coalesce(%(submitter)s, submitter)
     AND submitted <= to_timestamp(%(before)s) AND ended <= to_timestamp(%(before)s)
+    AND (batch IS NULL OR batch NOT IN (SELECT name FROM batches WHERE state = 'running'))
 """
 
 

@@ -226,6 +226,15 @@ class Queue:
         for (base,) in made:
             self.on_submitted(run, base)
 
+    async def add_to_stopped(self, run: Run, row: Row) -> None:
+        """Add a row to the record of a stopped run, unless that has been resumed since it was read."""
+        await self._submits.run(
+            "INSERT INTO records SELECT id, %(kind)s, %(key)s, %(number)s, %(data)b FROM runs "
+            f"WHERE id = %(run)s AND state NOT IN ('queued', 'running') AND {_IN_TURN} FOR NO KEY UPDATE "
+            "ON CONFLICT DO NOTHING",
+            self._cipher.close_row(run.id, row)._asdict() | {"kind": int(row.kind), "run": run.id, "turn": run.turn},
+        )
+
     async def skip_first_attempt(self, run: Run) -> int:
         """Let a stopped run that was never claimed have a record, which no first attempt reads. Returns its epoch."""
         await self._submits.run(

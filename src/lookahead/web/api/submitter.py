@@ -81,11 +81,12 @@ def _retry_run(client: Client, asked: shapes.Retry, upload: Upload) -> object:
 
 def _retry_batch(client: Client, asked: shapes.BatchRetry, upload: Upload) -> object:
     code = _edited_code(client, asked, upload, client.batch_args(upload.subject))
-    if (asked.repeat_effects or asked.turn is not None) and client.batch(upload.subject).turn != (asked.turn or 0):
+    batch = client.batch(upload.subject)
+    if (asked.repeat_effects or asked.turn is not None) and batch.turn != (asked.turn or 0):
         raise Conflict(
             f"batch {upload.subject} has been resumed or retried, perhaps by this request: look, and send its `turn`"
         )
-    return describe_batch(client.retry_batch(upload.subject, code, env=asked.env, repeat_effects=asked.repeat_effects))
+    return describe_batch(client.retry_batch(batch, code, env=asked.env, repeat_effects=asked.repeat_effects))
 
 
 def _edited_code(client: Client, asked: shapes.Code, upload: Upload, args: Sequence[str]) -> Shipment | None:
