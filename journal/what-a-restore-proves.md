@@ -28,3 +28,5 @@ In 14 rounds of four restores, from right and wrong sources and most of them kil
 | A commit whose two disks both went back, with no archive | No copy exists, and three replicas cannot outlast two faults. Gateways notice, and park. |
 | An object that the bucket loses before any backup has it | The bucket has the only copy, once the log from before its sealing is gone. Until then, see the last option above. |
 | The id of a run that began after the backup, if the replicas, the archive and its gateway's disk are lost | Nothing is left that tells it from a new id. A batch's rows are known in advance, so those park. |
+| A file and an archive that each have more of some run | Nothing is lost: the restore refuses, and either can be restored. |
+| Two replicas go back, and a gateway with an empty disk starts before the others | It sees what it would see at an ordinary start. Waiting for the others would let one lost gateway stop the cluster. |

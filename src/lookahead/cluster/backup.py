@@ -112,7 +112,7 @@ DO $$ BEGIN
         IF to_regclass('lookahead.forgotten') IS NOT NULL THEN
             INSERT INTO replaced SELECT id FROM lookahead.forgotten;
         END IF;
-        IF to_regclass('lookahead.volumes') IS NOT NULL THEN  -- Their objects expire, but not before an undo.
+        IF to_regclass('lookahead.volumes') IS NOT NULL THEN  -- So that their objects expire.
             INSERT INTO replaced_volumes
             SELECT id, greatest(until, now()) FROM lookahead.volumes WHERE starts_with(id, '{Bucket.place}');
         END IF;
@@ -183,8 +183,7 @@ def backup(config: Config, path: Path) -> None:
                         break
                 else:
                     dump(source := _login(config, **last), file)
-                with closing(_named_in_bucket(source.folder, _partial(path))) as runs:
-                    mark = _MARK_WITH_OBJECTS if asyncio.run(objects.append(runs, file)) else _MARK
+                mark = _add_objects(objects, source, path, file)
             _end(config, file, mark)
     except OSError as error:
         raise UsageError(f"cannot write {path} ({error.strerror}): choose another file") from None
@@ -196,6 +195,12 @@ def backup(config: Config, path: Path) -> None:
         )
 
 
+def _add_objects(objects: backup_objects.Copier, source: Login, path: Path, file: FileIO) -> bytes:
+    """Append what the dump that is being written for `path` names in the bucket, and return the file's mark."""
+    with closing(_named_in_bucket(source.folder, _partial(path))) as runs:
+        return _MARK_WITH_OBJECTS if asyncio.run(objects.append(runs, file)) else _MARK
+
+
 def _end(config: Config, file: FileIO, mark: bytes) -> None:
     trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
     while trailer:
@@ -205,15 +210,16 @@ def _end(config: Config, file: FileIO, mark: bytes) -> None:
 def save_replaced(config: Config, path: Path) -> bool:
     """Back up what can be read of a store that is about to be replaced, and return whether it has any run or batch.
 
-    Its objects stay in the bucket, until their volumes expire.
+    The file gets its objects too, since the restored store may delete them.
     """
     try:
         with connect(config) as store:
             if not any(store.execute(f"SELECT 1 FROM lookahead.{of} LIMIT 1").fetchall() for of in ("runs", "batches")):
                 return False
-        with _replacing(path.with_name(".lookahead-replaced"), lambda: path) as file:
-            _dump_as_it_is(_login(config, "read-write"), file)
-            _end(config, file, _MARK)
+        with _replacing(draft := path.with_name(".lookahead-replaced"), lambda: path) as file:
+            _dump_as_it_is(source := _login(config, "read-write"), file)
+            mark = _add_objects(backup_objects.Copier(config), source, draft, file) if config.object_store else _MARK
+            _end(config, file, mark)
     except psycopg.errors.UndefinedTable:
         return False
     except (UsageError, OSError, psycopg.Error) as error:

@@ -102,7 +102,8 @@ async def hold_volumes(config: Config, conninfo: str) -> None:
             raise UsageError(f"the store failed during the restore, so try again: {error}") from None
         with suppress(Unavailable):  # The gateways do the same, once the bucket is back.
             bucket = Bucket(config.object_store)
-            await holds.declare(bucket, identity, await bucket.volumes(), config.keep_runs_seconds)
+            volumes = await bucket.volumes()
+            await holds.declare(bucket, identity, volumes, volumes, config.keep_runs_seconds)
 
 
 def are_in(file: FileIO, end: int) -> bool:

@@ -11,11 +11,13 @@ from lookahead.cluster.run_copies import copy_runs
 
 _UNFINISHED = "SELECT name FROM batches WHERE state <> 'finished'"
 _EDITION = "SELECT ticket, epoch, state FROM runs WHERE id = %s"
+_ROWS = "ticket, name, number, run FROM batch_rows r JOIN batches ON name = batch"
 _SEAL = "volume, object, starts, sealed_rows"
 
 
 def add_deleted_runs(saved: psycopg.Connection[Any], past: psycopg.Connection[Any]) -> None:
-    """They come back outside any batch, since their rows are gone. None takes an id that a later batch needs."""
+    """Each comes back in its row, or outside any batch if that is gone. None takes an id that a later batch needs."""
+    _refill_rows(saved, past)
     present = {run for (run,) in past.execute("SELECT id FROM runs")}
     reused = {name for (name,) in past.execute("SELECT name FROM batches")}
     unfinished = {name for (name,) in past.execute(_UNFINISHED)}
@@ -27,6 +29,19 @@ def add_deleted_runs(saved: psycopg.Connection[Any], past: psycopg.Connection[An
     saved.execute("UPDATE runs SET batch = NULL, batch_row = NULL WHERE batch IS NOT NULL AND id = ANY (%s)", [runs])
     with past.transaction():
         copy_runs(saved, past, runs)
+
+
+def _refill_rows(saved: psycopg.Connection[Any], past: psycopg.Connection[Any]) -> None:
+    is_free = "NOT EXISTS (SELECT FROM runs WHERE id = run)"
+    emptied = set(past.execute(f"SELECT {_ROWS} WHERE r.state = 'deleted' AND {is_free}"))
+    query = f"SELECT r.state, data, {_ROWS} WHERE name = ANY (%s) AND r.state <> 'deleted'"
+    rows = [row for row in saved.execute(query, [list({row[1] for row in emptied})]) if row[2:] in emptied]
+    with past.transaction():
+        copy_runs(saved, past, [row[-1] for row in rows])
+        past.cursor().executemany(
+            "UPDATE batch_rows SET (state, data) = (%s, %b) WHERE (batch, number) = (%s, %s)",
+            [(state, data, name, number) for state, data, _, name, number, _ in rows],
+        )
 
 
 def _is_row_of(run: str, batches: Collection[str]) -> bool:

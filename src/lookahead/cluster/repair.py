@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 
-from lookahead.cluster import scrub
+from lookahead.cluster import scrub, unreadable
 from lookahead.cluster.chains import Chain
 from lookahead.cluster.run_copies import copy_batch_rows, copy_runs
 from lookahead.cluster.scratch import START, PastTheEnd, replayed
@@ -25,6 +25,10 @@ _SMALLEST_RECORD = 24  # Bytes of the log.
 _NO_INDEXES = (
     "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off"
 )
+_READABLE = "WITH " + ", ".join(
+    f"{table} AS (SELECT * FROM lookahead.{table} WHERE {unreadable.PLACE} <> ALL (%(unreadable)s))"
+    for table in unreadable.TABLES
+)
 # A shelf may still have a sealed run's rows, which are no longer counted. The slices of its objects count as pieces.
 _COUNTED = """
     SELECT run, sizes.xmin::text,
@@ -32,9 +36,9 @@ _COUNTED = """
         pieces - coalesce(kept, 0) + slices - coalesce(sliced, 0) + packs - coalesce(whole_packs, 0),
         id IS NOT NULL, hash IS NOT NULL
     FROM lookahead.sizes
-    LEFT JOIN (SELECT run, count(*) AS present FROM lookahead.records GROUP BY run) records USING (run)
-    LEFT JOIN (SELECT run, count(*) AS kept FROM lookahead.files GROUP BY run) files USING (run)
-    LEFT JOIN lookahead.runs ON id = run LEFT JOIN (SELECT hash FROM lookahead.bundles) bundles ON hash = bundle
+    LEFT JOIN (SELECT run, count(*) AS present FROM records GROUP BY run) records USING (run)
+    LEFT JOIN (SELECT run, count(*) AS kept FROM files GROUP BY run) files USING (run)
+    LEFT JOIN runs ON id = run LEFT JOIN (SELECT hash FROM bundles) bundles ON hash = bundle
 """
 _SLICES = """
     LEFT JOIN (
@@ -150,6 +154,7 @@ def _copy_back(store: psycopg.Connection[Any], chain: Chain, position: int, runs
             with store.transaction():
                 ids = [run for run in runs if not run.startswith(_BATCH)]
                 store.execute("SELECT FROM lookahead.runs WHERE id = ANY (%s) ORDER BY id FOR NO KEY UPDATE", [ids])
+                unreadable.drop(store, ids)
                 copy_runs(past, store, ids)
                 if batches := [run.removeprefix(_BATCH) for run in runs if run.startswith(_BATCH)]:
                     copy_batch_rows(past, store, batches)
@@ -170,7 +175,8 @@ def _count(store: psycopg.Connection[Any], names: list[str] | None = None) -> di
         [(has_objects,)] = store.execute("SELECT to_regclass('lookahead.objects') IS NOT NULL")
         [(has_packs,)] = store.execute("SELECT to_regclass('lookahead.packs') IS NOT NULL")
         packs = _PACKS if has_packs else _BEFORE_PACKS
-        query = f"{_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} {packs} WHERE {condition}"
+        values["unreadable"] = unreadable.find(store)
+        query = f"{_READABLE} {_COUNTED} {_SLICES if has_objects else _BEFORE_SEALING} {packs} WHERE {condition}"
         counts = {run: _Count(*rest) for run, *rest in store.execute(query.encode(), values).fetchall()}
         [(has_batches,)] = store.execute("SELECT to_regclass('lookahead.batches') IS NOT NULL")
         for batch, lost in store.execute(_BATCHES) if has_batches else ():
