@@ -107,6 +107,7 @@ class Accounts:
                 till.account.confirm(balance, grant, asked_at)
                 till.prices = self._prices_for(balance)
                 till.recall_guesses()
+                till.recall_needed()
                 till.wake()
 
     async def leave(self) -> None:

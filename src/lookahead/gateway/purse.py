@@ -96,6 +96,16 @@ class Till:
             if flight.guess and not flight.admitted and self.account.room_for_guesses() <= 0:
                 flight.preempt()
 
+    def recall_needed(self) -> None:
+        """Have the needed calls that wait for a slot ask again, as far as the grant no longer covers them."""
+        room, uncovered = self.account.room(time.monotonic()), []
+        for flight, opened in reversed(self.opened.items()) if room < 0 else ():
+            if not (flight.guess or flight.admitted or flight.sent or flight.ended):
+                room += self.account.measure(opened.most)
+                uncovered += [flight.owner] * (room <= 0)
+        for call in filter(None, reversed(uncovered)):
+            call.called_off()
+
     def _lines(self) -> tuple[dict[asyncio.Future[None], Amount], ...]:
         return self._needed, self._guesses
 

@@ -21,6 +21,7 @@ import hashlib
 import marshal
 import os
 import re
+import resource
 import sys
 import tempfile
 import weakref
@@ -32,7 +33,7 @@ from typing import Any
 import lookahead
 from lookahead.core import memory_files
 from lookahead.core.errors import UsageError
-from lookahead.runner import moat, walls
+from lookahead.runner import cgroups, moat, walls
 from lookahead.runner.enclosed_kin import SocketSupply
 from lookahead.runner.folders import Folder, Folders
 from lookahead.runner.walls import View
@@ -88,7 +89,7 @@ class Enclosure:
         covered = tuple(path for path in self._view.covered if _is_within(str(seen_at), [path]))
         inner = tuple(path for path in self._view.shown if _is_within(path, covered))
         shown = *_outermost(self._view.shown), *inner
-        return View(shown, writable, covered, scratch_bytes=int(memory_limit or 0))
+        return View(shown, writable, covered, scratch_bytes=int(memory_limit or 0), most_tasks=_room_for_tasks() // 2)
 
 
 class Enclosures:
@@ -229,6 +230,14 @@ def _is_within(path: str, folders: Iterable[str]) -> bool:
 @functools.lru_cache(maxsize=256)
 def _outermost(paths: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(path for path in paths if not _is_within(os.path.dirname(path), paths))
+
+
+@functools.cache
+def _room_for_tasks() -> int:
+    """Return how many processes and threads this runner and its scripts may have in all."""
+    limits = [int(Path("/proc/sys/kernel", name).read_text()) for name in ("pid_max", "threads-max")]
+    limits += (limit for limit in resource.getrlimit(resource.RLIMIT_NPROC) if limit > 0)
+    return int(min(*limits, cgroups.Cgroups().processes().size))
 
 
 @functools.cache

@@ -13,6 +13,7 @@ import ctypes
 import fcntl
 import marshal
 import os
+import resource
 import signal
 import struct
 import sys
@@ -54,6 +55,7 @@ class View(NamedTuple):
     home: str = "/home/script"
     scratch_bytes: int = 0  # The most that the new file system holds. With 0, that is a quarter of the memory.
     replaced: tuple[tuple[str, str], ...] = ()  # Read-only files, each with the path at which it stands in for another.
+    most_tasks: int = 0  # Processes and threads, within walls that `enter` builds. With 0, there is no such limit.
 
 
 def enter(view: View) -> None:
@@ -65,6 +67,8 @@ def enter(view: View) -> None:
     if os.fork():
         os._exit(0)
     _build(view)
+    if view.most_tasks:  # Linux counts them for each user namespace.
+        resource.setrlimit(resource.RLIMIT_NPROC, (view.most_tasks, view.most_tasks))
     # Replay tells a process id from other numbers by its value, so ids must be large, and differ between attempts.
     with open("/proc/sys/kernel/pid_max", "rb") as limit:
         third = int(limit.read()) // 3

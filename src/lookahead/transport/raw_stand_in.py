@@ -23,7 +23,9 @@ from lookahead.transport.routes import Routes
 
 _OPENING = re.compile(rb"[A-Z]{3,7} /")
 _LARGEST_HEAD = 1 << 16
-_SHORTEST_WAIT = 5.0  # A client with a shorter timeout may be polling, and a read that has timed out cannot go on.
+# A client with a shorter timeout may be polling, and a read that has timed out cannot go on. One that reads through
+# `makefile` cannot poll, since that file is of no use after a timeout either.
+_SHORTEST_WAIT = 5.0
 
 
 @functools.cache
@@ -222,7 +224,7 @@ class StandIn:
         if self._reader and (self._has_more() or not (self._sent or self._has_given_way)):
             return int(self._reader.recv_into(buffer))
         request = not (self._has_given_way or has_flags) and self._request()
-        is_patient = self._timeout is None or self._timeout >= _SHORTEST_WAIT
+        is_patient = self._timeout is None or self._timeout >= _SHORTEST_WAIT or bool(self._files and self._timeout)
         if isinstance(request, Request) and is_patient and marks.runtime and self._ask(request):
             return self._read(buffer, False)
         return int(self._give_way().recv_into(buffer))
