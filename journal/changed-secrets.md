@@ -15,3 +15,5 @@ Only the last option was built. The others were ruled out by the cases in the te
 The user says so by storing it as a team's key, or by a name whose ending can mean nothing else, such as `_API_KEY` or `_PASSWORD`.
 A provider says so by a reserved prefix. These are still lists, but what they miss now costs one settlement, and no longer a wrong answer.
 Data in a variable that is named as a password is taken at its word, like a wrong mark.
+
+No rule can replace the endings. A key and a tenant's token are used alike, so only the user can tell them apart, and a local run has no other way to hear that.

@@ -18,3 +18,14 @@ Items that 86da5a3f stored for unmarked model calls are read as side effects, so
 - Dropping the exemption for `logging` changed nothing at first, since the record also files a log's opening as a chore.
 - Parking at any new name beside an earlier file stopped four ordinary scripts, as one that skips the items whose output exists. A model that tested the change found that.
   Only a name that differs in its numbers counts now, so a name made of random words is still missed.
+
+## What stays
+
+| Case | Why |
+|---|---|
+| A tool that is not closed runs its body again | Each request, command and file in it is still replayed or parks. |
+| A request that holds the time is asked again, or parks | It is another request, and the old answer might be wrong for it. |
+| A repeated submit tells a log from data by the paths in the code | A grown log and grown input are the same change, and a run that has not ended has not shown what it reads. Refusing both would break `submit ... \| tee -a log`, which the manual calls safe to repeat. So a file that is reached only by a computed path can still pass for a log. |
+| A project's file at a computed path is not shipped without `--project` | Only running the script finds the path. Always shipping the project would change the working folder of scripts that work today. |
+| A runner's own variables are not compared for a skipped command | Nothing tells `POD_NAME` from `REGION`, so every move between two pods would park, which `tests/script/test_command_environment.py` forbids. What the script itself makes of one is compared in its calls and output. |
+| A live reader sees both tries of a repeated step | Text that has been shown cannot be taken back. Holding it until each step ends would stop streams from showing at all. |

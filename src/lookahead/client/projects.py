@@ -103,11 +103,22 @@ class _Project:
         elif "/" in script and not self.has_src:
             fault = f"{self.root}/{namesake} would be imported in place of Python's own module: rename it"
         if isinstance(name := self.metadata.get("name"), str):  # For `importlib.metadata.version`.
-            version = self.metadata.get("version", "0")
+            version = self.metadata.get("version") or self._installed_version(name)
             text = f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n"
             added += ((f"{project.canonical(name).replace('-', '_')}-0.dist-info/METADATA", text.encode()),)
             places.append(ADDED)
         return Layout(self.root, script, ".", tuple(places), added, fault)
+
+    def _installed_version(self, name: str) -> str:
+        """The version that a build has computed, if this Python has the project installed from its folder."""
+        from importlib import metadata
+        from urllib.parse import unquote
+
+        for found in metadata.distributions(name=name):
+            origin = re.search(r'"file://([^"]*)"', found.read_text("direct_url.json") or "")
+            if origin and os.path.realpath(unquote(origin[1])) == self.root:
+                return found.version
+        return "0"
 
     def _standard_name(self) -> str | None:
         """A module at the top that is named like a standard one, which an editable install would let come first."""

@@ -92,7 +92,8 @@ def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...]
     if form == "csv":
         sample, names = list(itertools.islice(source, MAX_ROWS + 2)), _names_in(template)
         lines = _Lines(itertools.chain(sample, source))
-        rows = _csv_rows(lines, tables.choose(sample, name, is_tsv, any(names)), names)
+        reading = tables.choose(sample, name, is_tsv, any(names))
+        rows = _csv_rows(lines, reading, names, reading.below_first(sample))
     else:
         rows = _json_rows(lines) if form == "jsonl" else _plain_rows(lines)
     try:
@@ -174,7 +175,9 @@ def _unquoted(text: str) -> str:
     return msgspec.json.decode(text, type=str) if text[0] == '"' else text
 
 
-def _csv_rows(lines: Iterable[str], reading: tables.Reading, names: Collection[str]) -> Iterator[_Row]:
+def _csv_rows(
+    lines: Iterable[str], reading: tables.Reading, names: Collection[str], below_first: tables.Rows
+) -> Iterator[_Row]:
     """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column.
 
     `names` are those in the arguments' placeholders.
@@ -186,7 +189,7 @@ def _csv_rows(lines: Iterable[str], reading: tables.Reading, names: Collection[s
             raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")
         above: list[list[str]] = []
         for cells in records:
-            if kind := tables.what_else(cells, header, above):
+            if kind := tables.what_else(cells, header, above, below_first):
                 raise _Bad(f"seems to be {kind}: remove it, or if it is data, convert the file to JSON Lines")
             above.append(cells)
             # The first column may have no name, as pandas writes its index.

@@ -21,6 +21,8 @@ _AMOUNT = re.compile(r"-?[$€£¥₹]? ?-?\d[\d.,' \xa0]*(?: \D{1,3}|[$€£¥�
 _UNIT = re.compile(r"\([^\d()][^()]{0,11}\)|\[[^\d\"'\[\]][^\[\]]{0,11}\]")
 _NO_DELIMITER = "\0"  # No line has it.
 
+Rows = Sequence[Sequence[str]]
+
 
 class Reading(NamedTuple):
     delimiter: str
@@ -42,6 +44,12 @@ class Reading(NamedTuple):
     def header(self, lines: Sequence[str]) -> list[str]:
         try:
             return next(self.records(lines), [])
+        except csv.Error:
+            return []
+
+    def below_first(self, lines: Sequence[str]) -> Rows:
+        try:
+            return list(itertools.islice(self.records(lines), 2, 1000))
         except csv.Error:
             return []
 
@@ -84,20 +92,36 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
     return chosen
 
 
-def what_else(cells: Sequence[str], header: Sequence[str], above: Sequence[Sequence[str]]) -> str:
-    """What a record is if it is not data, given the rows above it."""
+def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_first: Rows) -> str:
+    """What a record is if it is not data, given the rows above it, and some of those below the first."""
     cells = [cell.strip() for cell in cells]
     if len(header) < 2 or len(cells) != len(header):
         return ""
     if cells == list(header):
         return "the columns' names again"
-    if not above and all(map(_UNIT.fullmatch, filter(None, cells))):
+    if not above and (all(map(_UNIT.fullmatch, filter(None, cells))) or _heads_amounts(cells, below_first)):
         return "a row of units"
-    if above and _TOTAL.fullmatch(next(filter(None, cells))):
+    if above and (_TOTAL.fullmatch(next(filter(None, cells))) or _has_only_label_and_amounts(cells, above)):
         columns = zip(cells, zip(*above, strict=True), strict=True)
         if any(_adds_up(cell, column, point) for cell, column in columns for point in ".,"):
             return "a row of totals"
     return ""
+
+
+def _heads_amounts(cells: Sequence[str], below: Rows) -> bool:
+    """Whether a record has text only above columns of amounts, and nothing above one that is otherwise full."""
+    if len(below) < 2 or any(len(row) != len(cells) for row in below) or re.search(r"\d", "".join(cells)):
+        return False
+    columns = [(cell, [row[place].strip() for row in below]) for place, cell in enumerate(cells)]
+    has_gap = any(not cell and all(column) for cell, column in columns)
+    return has_gap and all(all(map(_AMOUNT.fullmatch, column)) for cell, column in columns if cell)
+
+
+def _has_only_label_and_amounts(cells: Sequence[str], above: Rows) -> bool:
+    """Whether a record has at most one text, and is the first to leave some column empty."""
+    gaps = (place for place, cell in enumerate(cells) if not cell)
+    is_first = any(all(row[place].strip() for row in reversed(above)) for place in gaps)
+    return is_first and len(above) > 2 and sum(not _AMOUNT.fullmatch(cell) for cell in cells if cell) <= 1
 
 
 def _adds_up(total: str, column: Sequence[str], point: str) -> bool:
@@ -115,7 +139,7 @@ def _adds_up(total: str, column: Sequence[str], point: str) -> bool:
 
 def _begins_with_title(lines: Sequence[str]) -> bool:
     first, second, *_ = *itertools.islice(itertools.dropwhile(str.isspace, lines), 2), ""
-    return first.startswith(("# ", "```")) or second.isspace()
+    return first.startswith(("# ", "```")) or bool(second and not second.strip().strip('"'))
 
 
 def _with_spacing(reading: Reading, lines: Sequence[str]) -> Reading:

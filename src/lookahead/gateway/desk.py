@@ -63,6 +63,7 @@ class Desk:
         self.batches = Batches(store, queue, peers, host, outcomes.actors, self.cleanup)
         self._reruns = Reruns(store, queue, host, outcomes.actors)
         queue.check_repeat = partial(resubmits.check, store, bundles)
+        self.batches.store.check_repeat = partial(resubmits.check_batch, store, bundles, self.batches.store)
 
     @property
     def ready(self) -> bool:

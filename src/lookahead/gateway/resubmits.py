@@ -8,7 +8,9 @@ from __future__ import annotations
 import asyncio
 import os
 import re
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from functools import partial
 
 from lookahead.core import bundle
 from lookahead.core.api import Conflict, NoBundle
@@ -17,27 +19,54 @@ from lookahead.core.job import Job
 from lookahead.core.kept import DELETED, File, read_index
 from lookahead.gateway.bundles import Bundles
 from lookahead.record import private
+from lookahead.store.cluster_batches import ClusterBatches
 from lookahead.store.endings import tally_of
 from lookahead.store.postgres import PostgresStore
 
 Request = tuple[Job, Mapping[str, str]]
 
+_MOST_ROWS = 100_000  # Of a batch, that are looked at for the files that they name,
+_MOST_FETCHED = 200  # and for those that their runs have made.
+
 
 async def check(store: PostgresStore, bundles: Bundles, run: str, first: Request, again: Request) -> None:
+    if changed := await _changes(bundles, first, again, partial(_made_by, store, bundles, run)):
+        raise Conflict(
+            f"run {run} was submitted before with another {changed[0]}: choose another --run-id for a new run, "
+            f"or see the earlier one with `lookahead logs {run}`"
+        )
+
+
+async def check_batch(
+    store: PostgresStore, bundles: Bundles, batches: ClusterBatches, name: str, first: Request, again: Request
+) -> None:
+    job, env = again
+    rows = await batches.first_rows(name, _MOST_ROWS) if first[0].bundle != job.bundle else []
+    job = job._replace(args=(*job.args, *(word for row, _ in rows for word in row.fill(job.args))))
+
+    async def made() -> list[File]:
+        return [file for _, run in rows[:_MOST_FETCHED] if run for file in await _made_by(store, bundles, run)]
+
+    if changed := await _changes(bundles, first, (job, env), made):
+        raise Conflict(
+            f"batch {name} was submitted before with another {changed[0]}: choose another --batch for new runs, "
+            f"or see the earlier ones with `lookahead results {name}`"
+        )
+
+
+async def _changes(
+    bundles: Bundles, first: Request, again: Request, made: Callable[[], Awaitable[list[File]]]
+) -> list[str]:
     (before, old), (job, new) = first, again
     changed = [f"${name}" for name in sorted({*old, *new}) if _is_other_variable(name, old.get(name), new.get(name))]
     if not changed and before.bundle != job.bundle:
         if (shipped := await bundles.get(job.bundle)) is None:
             raise NoBundle(f"the store has no folder with hash {job.bundle}: upload it, then submit again")
-        earlier, made = await bundles.get(before.bundle), await _made_by(store, bundles, run)
+        earlier = await bundles.get(before.bundle)
         folders = [(earlier, before.bundle), (shipped, job.bundle)]
         was, now = [await asyncio.to_thread(bundle.read, data, name) if data else [] for data, name in folders]
-        changed = await asyncio.to_thread(other_data, was, now, made, job)
-    if changed:
-        raise Conflict(
-            f"run {run} was submitted before with another {changed[0]}: choose another --run-id for a new run, "
-            f"or see the earlier one with `lookahead logs {run}`"
-        )
+        changed = await asyncio.to_thread(other_data, was, now, await made(), job)
+    return changed
 
 
 def _is_other_variable(name: str, old: str | None, new: str | None) -> bool:
@@ -58,13 +87,15 @@ def other_data(first: Iterable[Entry], again: Iterable[Entry], made: Iterable[Fi
     is data only if a pattern or its folder does: the run may have made one that it names, by an absolute path.
     """
     was, now = ({entry.path: entry for entry in entries if entry.data is not None} for entries in (first, again))
-    outputs = {os.fsencode(file.path): file for file in made}
+    outputs = defaultdict[bytes, list[File]](list)
+    for file in made:
+        outputs[os.fsencode(file.path)].append(file)
     code = (entry.data or b"" for path, entry in now.items() if path.endswith((b".py", os.fsencode(job.script))))
     words = _names_in(b"\n".join(code), job.args)
     found = []
     for path in sorted({*was, *now}):
         old, new = was.get(path), now.get(path)
-        if _content(old) == _content(new) or _is_as_made(new, outputs.get(path)):
+        if _content(old) == _content(new) or any(_is_as_made(new, file) for file in outputs[path]):
             continue
         if new and not (old or new.data or new.is_in_parts):  # As a shell makes one for this command's own output.
             continue
@@ -89,7 +120,7 @@ def _content(entry: Entry | None) -> object:
     return entry and (entry.data, entry.is_link, entry.is_in_parts and entry.modified)
 
 
-def _is_as_made(entry: Entry | None, file: File | None) -> bool:
-    if entry is None or file is None:
-        return file is not None and file.fate == DELETED
+def _is_as_made(entry: Entry | None, file: File) -> bool:
+    if entry is None:
+        return file.fate == DELETED
     return entry.data == os.fsencode(file.link) if file.link else entry.modified == file.modified

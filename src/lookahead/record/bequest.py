@@ -118,6 +118,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         *(facts.USED_SECRET.entry(used) for used in earlier.inputs[facts.USED_SECRET]),
         *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
         facts.PROBE_APART.entry(any(earlier.inputs[facts.PROBE_APART])),
+        *map(facts.RETRY_VARIABLES.entry, earlier.variables()),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
     rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]
@@ -183,6 +184,11 @@ class _Earlier:
 
     def began(self) -> int:
         return sum(note.time for note in self._notes[notes.ATTEMPT][:1])
+
+    def variables(self) -> list[Any]:
+        """The environments of its commands, as `children.environment` notes them, if their steps do not say."""
+        is_noted = any(self.inputs.get(facts.CONTEXT.of(number)) for number in self.steps)
+        return self.inputs[facts.RETRY_VARIABLES] + [table[1] for table in self._events[0] if not is_noted]
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""

@@ -114,6 +114,7 @@ UNPROVED = Family("unproved ")  # Of a file: True, if an operator has let replay
 RETRY_HEADING = Fact("retry heading")  # The fields of a `Heading`.
 RETRY_ITEM = Fact("retry item")  # The fields of an `Item`.
 RETRY_CHOICE = Fact("retry choice")  # The fields of a `Choice`.
+RETRY_VARIABLES = Fact("retry variables")  # Digests of those that a command had, in a run that noted no context.
 CONTEXT = Family("context ")  # Of a step: a digest of what its own leaves out, such as its account or its variables.
 
 

@@ -10,6 +10,7 @@ from __future__ import annotations
 from lookahead.core.identity import digest
 from lookahead.core.tuples import NamedTuple
 from lookahead.dialects import is_model_route
+from lookahead.record import private
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -60,6 +61,11 @@ class Choice(NamedTuple):
 def read_item(fields: Any) -> Item:
     item = Item(*fields)
     return item._replace(role=EFFECT) if item.role == MODEL else item
+
+
+def context_for(credentials: str) -> str:
+    """The context of a request that has these. It stays the same if a secret variable is rotated."""
+    return digest(ascii(private.cut(credentials.encode(errors="replace"))).encode())[:16]
 
 
 def call_prefix(seed: bytes, earlier: str) -> str:

@@ -57,7 +57,9 @@ class Heir:
         self._traces = _traces(self._awaited | (self._removed - self._written))
         self._seen: set[str] = set()  # Those of them that it has seen. With "", what it saw cannot be unlearnt.
         self._changed: set[bytes] = set()  # The names of the files that it has changed itself.
+        self._new_folders: set[str] = set()
         self._contexts: dict[int, str] = {}  # By step.
+        self._sure = {None, inheritance.context_for("")}  # The contexts that can stand for one that was not noted.
         self._fresh: set[int] = set()  # The lookups that may see those files.
         self._items = [_addressed(inheritance.read_item(fields)) for fields in steps.facts.all(facts.RETRY_ITEM)]
         self._knows_files = all(item.name for item in self._items)  # Or else the earlier record may lack some.
@@ -98,6 +100,11 @@ class Heir:
     def note_context(self, step: Step, context: str) -> None:
         """A step inherits only from an item that has the same."""
         self._contexts[step.number] = context
+
+    def note_variables(self, context: str, variables: dict[str, str]) -> None:
+        """Call before a command. Releases that noted no context did note the variables."""
+        if variables in self._steps.facts.all(facts.RETRY_VARIABLES):
+            self._sure.add(context)
 
     def before_lookup(self, step: Step, request: Request, is_loopback: bool, has_reads: bool) -> None:
         """One that may be about a file which this retry has changed is asked afresh."""
@@ -155,7 +162,7 @@ class Heir:
             if not (settled := steps.settled.get(trail.name_of(step))):
                 Visit(visit.steps, scope, step._replace(time=0)).park(self._why_held(choice, step))
             self._choose(Choice(step.number, inheritance.FREED, NEW, -1, -1 if settled.done else choice.excuses))
-        return self._items[choice.item].outcome if choice.what == TAKEN else None
+        return self._outcome(choice, step)
 
     def before_writing(self, path: str, short: str, flags: int) -> bool:
         """Park before a file gets again what it has. Returns False if the user wants these appends left out."""
@@ -179,6 +186,10 @@ class Heir:
     def before_change(self, recorder: Any, short: str, verb: str) -> None:
         """Park before a change to a file that would not leave it as the earlier run did."""
         self._awaited.discard(short)
+        if verb == "mkdir":
+            self._new_folders.add(short)
+        elif verb in ("make", "replace", "link"):
+            self._before_old_name(recorder, short)
         if verb in ("make", "replace", "mkdir", "link") and short not in self._written:
             self._before_new_name(recorder, short)
         if not self._knows_files:
@@ -227,6 +238,20 @@ class Heir:
             inputs.draw_apart(self._heading.earlier)
         self._seen.add(trace)
 
+    def _before_old_name(self, recorder: Any, short: str) -> None:
+        """A file that the earlier run left, in a folder that is still there, may have been taken and acted on."""
+        folder, path = os.path.dirname(short), recorder.full(short)
+        was_left = short in self._written and short not in self._renewed and not is_within(short, self._removed)
+        if (
+            not was_left
+            or short in recorder.earlier.left
+            or folder in self._new_folders
+            or raw.status(path, follow=False)
+        ):
+            return
+        if os.path.dirname(path) not in ("/tmp", raw.scratch_folder()) and not recorder.home.is_made_anew(path):
+            self._ask(f"{folder or '.'}/", f"add {os.path.basename(short)} again to", can_skip=False)
+
     def _before_new_name(self, recorder: Any, short: str) -> None:
         (folder, name), shape = os.path.split(short), _shape(short)
         alike = (path for path in self._awaited.copy() if path not in recorder.earlier.left and _shape(path) == shape)
@@ -253,7 +278,20 @@ class Heir:
                 number = self._first(role, step, asked) if self._agrees and not self._seen else -1
                 number = self._lookup(step, asked) if role == LOOKUP else number
                 choice = self._choose(Choice(step.number, role, NEW if number < 0 else TAKEN, number))
-        return self._items[choice.item].outcome if choice.what == TAKEN else None
+        return self._outcome(choice, step)
+
+    def _outcome(self, choice: Choice, step: Step) -> Any:
+        if choice.what != TAKEN:
+            return None
+        item = self._items[choice.item]
+        is_unsure = item.context is None and self._contexts.get(step.number) not in self._sure
+        if is_unsure and not (self._heading.may_repeat or inheritance.is_model_call(step.shown)):
+            reason = (
+                f"run {self._heading.earlier} is of an earlier release, and may have made {step.shown} with another "
+                "account or other variables. If all of those are as before, settle this as not done."
+            )
+            self._steps.park_unless_allowed(reason, step.line, "retry.contexts")
+        return item.outcome
 
     def _lookup(self, step: Step, asked: str) -> int:
         """An equal lookup that the earlier run made between the same two side effects, or -1."""

@@ -10,9 +10,10 @@ gateways at once. A client's request may come late, so it names the batch by its
 
 from __future__ import annotations
 
+import asyncio
 import os
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import psycopg
@@ -117,6 +118,7 @@ class ClusterBatches:
         self._cipher, self._queue = store.cipher, queue
         self._lane = Lane(store.primary, 2)
         self._feeding = Lane(store.primary, pool=store.primary.for_runs)  # No client holds up the feeding.
+        self.check_repeat: Callable[..., Awaitable[None]] | None = None  # As in `Queue`.
 
     async def open(
         self, name: str, plan: Plan, size: int, max_live: int | None, max_failures: int | None
@@ -155,6 +157,8 @@ class ClusterBatches:
         if before is None or (essence(before.job), before.digest) != (essence(plan.job), plan.digest):
             raise batches.differs(name)
         if ticket != values["ticket"]:
+            if self.check_repeat:
+                await self.check_repeat(name, (before.job, before.env), (plan.job, plan.env))
             await self._lane.run(
                 "UPDATE batches SET max_live = coalesce(%(live)s, max_live), "
                 f"max_failures = coalesce(%(most)s, max_failures) WHERE {_OWN}",
@@ -181,6 +185,17 @@ class ClusterBatches:
         if not found:
             raise batches.unknown(name)
         return int(found[0][0])
+
+    async def first_rows(self, name: str, most: int) -> list[tuple[Input, str | None]]:
+        """Each comes with its run, if it has one. Deleted rows are left out."""
+        found = await self._lane.run(
+            "SELECT number, data, run FROM batch_rows WHERE batch = %s AND number <= %s AND state <> 'deleted' "
+            "ORDER BY number",
+            [name, most],
+            barrier=False,
+        )
+        rows = ((Input(*self._cipher.unpack(row_name(name, number), data)), run) for number, data, run in found)
+        return await asyncio.to_thread(list, rows)
 
     async def plan(self, name: str, ticket: bytes) -> Plan | None:
         """None if the batch is gone, or was encrypted under another secret."""

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from lookahead.core.identity import digest
 from lookahead.record import facts, private
+from lookahead.record.inheritance import context_for
 from lookahead.transport import cookies
 from lookahead.transport.digests import account_of, may_be_data, with_data_kept
 
@@ -54,11 +55,25 @@ def comparable(steps: Steps, request: Request) -> Request:
 
 def context_of(request: Request) -> str:
     """Return a digest of whom a request is for, which stays the same if a secret variable is rotated."""
-    account = account_of(request)
+    account = " ".join(map(_claims_or_word, account_of(request).split(" ")))
     values = [account.partition("/")[0] if account.startswith("AWS4-") else account]  # A date follows the key's id.
     values += (cookies.telling(value) for name, value in request.headers if name.lower() == "cookie")
     values += (value for _, value in may_be_data(request))
-    return digest(ascii(private.cut(" ".join(values).encode(errors="replace"))).encode())[:16]
+    return context_for(" ".join(values))
+
+
+def _claims_or_word(word: str) -> str:
+    """A JSON web token says whom it is for. Its times change with each signing, as does its id if it has a subject."""
+    if word.startswith("eyJ") and word.count(".") == 2 and not private.is_in(word.encode(errors="replace")):
+        import base64
+        import json
+
+        with suppress(ValueError, TypeError):
+            claims = {**json.loads(base64.urlsafe_b64decode(word.split(".")[1] + "=="))}
+            passing = {"iat", "nbf", "exp", *["jti"] * ("sub" in claims)}
+            if claims.keys() & {"sub", "iss"}:
+                return ascii((word.partition(".")[0], sorted(one for one in claims.items() if one[0] not in passing)))
+    return word
 
 
 def check_keys(steps: Steps, files: Files, request: Request, step: Step, is_replayed: bool) -> None:
