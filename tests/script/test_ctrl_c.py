@@ -389,9 +389,6 @@ finally:
     assert attempts.notes() == ["0", "1", "2"]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="A job's calls are taken for its ordinary work, so the park has no key."
-)
 def test_the_closing_call_of_a_job_that_it_told_to_stop_can_be_settled(attempts):
     source = """
 def job():
@@ -409,3 +406,29 @@ with ThreadPoolExecutor(1) as pool:
     attempts.park()
     assert attempts.cli("settle", "r", "--not-done").code == 0
     attempts.finish()
+    assert attempts.notes() == ["closed", "work"]
+
+
+@pytest.mark.parametrize("start", ["ThreadPoolExecutor(1).submit(job)", "threading.Thread(target=job).start()"])
+@pytest.mark.parametrize("work", ['post("work")', "pass", 'tool(lambda: post("work"))()'])
+def test_a_closing_call_can_be_settled_whatever_takes_its_place(attempts, start, work):
+    source = f"""
+done = threading.Event()
+def job():
+    "STOP" in os.environ and stopped.wait()
+    if stopped.is_set():
+        post("closed")
+    else:
+        {work}
+    done.set()
+
+{start}
+try:
+    ask(), done.wait()
+finally:
+    stopped.set()
+"""
+    interrupt(attempts, source)
+    assert "Ctrl-C" in attempts.park()
+    assert attempts.settle("--not-done").code == 0
+    assert attempts.notes() == ["closed", *["work"] * (work != "pass")]

@@ -30,6 +30,7 @@ class Diverged(Exception):
         remedy = "Restore the script and its inputs, then resume; or start afresh under a new run id."
         super().__init__(f"replay diverged from the record:{table}\n{remedy}")
         self.line: str = line or (now or was).line
+        self.was: Step | None = was
 
 
 class _Mark(NamedTuple):
@@ -40,6 +41,10 @@ class _Mark(NamedTuple):
     strand: int
     shown: str  # Its first call, or nothing for a wait.
     is_other: bool  # It is neither the main thread nor one of its tasks.
+    is_job: bool = False  # A pool goes on with its jobs, and one may take long to come to its call.
+
+    def covers(self, strand: int | None, step: int) -> bool:
+        return self.strand == strand and step >= self.step
 
 
 class Earlier:
@@ -116,6 +121,13 @@ class Past:
             type(wait) is tuple and wait[-1] != START for wait in self.wakes
         )
 
+    def suspect_of(self, step: Step | None) -> str | None:
+        """A key to settle, if another thread made this recorded step as Ctrl-C stopped the script."""
+        while step and step.ordered and step.parent in self.steps:  # A step inside a tool names no strand.
+            step = self.steps[step.parent].step
+        keys = (key for key, mark in self.suspects.items() if step and mark.covers(step.strand, step.number))
+        return next(keys, None)
+
     def unfinished_writes(self) -> list[int]:
         steps = [earlier.step for earlier in self.root.left() if not earlier.end]
         return [step.write for step in steps if step.kind == trail.TOOL and step.write]
@@ -136,8 +148,9 @@ class Past:
                 self.last_step = max(self.last_step, entry.number)
                 effects += [entry] * bool(entry.write)
             elif facts.UNWINDS.is_in(entry):
-                strand, shown, is_first, is_other = entry.value
-                marks = [*marks * (not is_first), _Mark(len(kept), self.last_step + 1, strand, shown, is_other)]
+                strand, shown, is_first, who = entry.value
+                mark = _Mark(len(kept), self.last_step + 1, strand, shown, bool(who), who == A_JOB)
+                marks = [*marks * (not is_first), mark]
             elif facts.DIED.is_in(entry):
                 _forget_waits(kept, marks)
                 for mark in (mark for mark in marks if mark.is_other):
@@ -486,6 +499,7 @@ def is_passing_time(kind: str) -> bool:
     return words[0] == "clock" and len(words) != 3 and words[1] not in _OF_CPU and _CLIENTS.isdisjoint(words[2:3])
 
 
+MAINS, A_THREAD, A_JOB = 0, 1, 2  # What the strand of a `facts.UNWINDS` is.
 START = "start"  # It ends the name of the wait with which a job begins.
 _OF_CPU = "cpu", "thread"
 _CHANGES = notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.WINDOW

@@ -4,7 +4,7 @@ A resume goes on from before the Ctrl-C. Those calls cannot be taken back, and m
 script needs. So the run parks first, and a settlement as not done takes them out of the record.
 
 Another thread's calls may be its ordinary work, or follow from the Ctrl-C. Replay tells which: the run parks only if
-the thread does not come to them by itself.
+the thread does not come to them by itself, or makes others in their place.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ import sys
 from lookahead.process.errors import chain
 from lookahead.process.threads import get_ident
 from lookahead.record import facts, trail
+from lookahead.record.past import A_JOB, A_THREAD, MAINS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -42,8 +43,8 @@ class LastSteps:
         strand, is_main = steps.strands.current(), get_ident() == steps.main_thread
         name = steps.scope.get().strand if step.ordered else strand.name
         if not (is_main or strand.is_task):
-            if (name, False) in self._marks or (name == steps.strands.thread_name() and not self._went_on):
-                self._mark(name, step.shown, is_other=True)
+            if (name, False) in self._marks or not self._went_on:
+                self._mark(name, step.shown, A_THREAD if self._is_thread(name) else A_JOB)
         elif not (self._is_unwinding() if is_main else strand.name in self._tasks):
             self._went_on = True
             steps.stop.goes_on()
@@ -90,12 +91,16 @@ class LastSteps:
             self._signals, self._went_on = signals, False
         return bool(signals) and not self._steps.detached
 
-    def _mark(self, strand: int, shown: str, is_other: bool = False) -> None:
+    def _is_thread(self, strand: int) -> bool:
+        """A job whose wait the clean-up has ended counts as one."""
+        return (strand, False) in self._marks or strand == self._steps.strands.thread_name()
+
+    def _mark(self, strand: int, shown: str, who: int = MAINS) -> None:
         if (strand, bool(shown)) not in self._marks:
             is_first = not self._marks
             self._marks.add((strand, bool(shown)))
             self._files.recorder.save()
-            self._steps.facts.note(facts.UNWINDS, (strand, shown, is_first, is_other))
+            self._steps.facts.note(facts.UNWINDS, (strand, shown, is_first, who))
 
     def note_request(self) -> None:
         """A task is about to hand a request to its thread."""

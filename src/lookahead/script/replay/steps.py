@@ -67,8 +67,9 @@ class Steps(Position):
         self.facts, self.lacks = Facts(past.root.inputs, journal.add), past.lacks
         self.listeners, self.history, self.settled = Listeners(), History(past), Settlements(past, journal)
         self.quiet, self.unrecorded = Quiet(self.scope), Unrecorded(self.scope)
-        ways_to_park = parks.Parks(leave_parked, past.asked_anew)
+        ways_to_park = parks.Parks(leave_parked, past)
         self.park, self.diverged = ways_to_park.park, ways_to_park.diverged
+        self.park_if_made_at_stop = ways_to_park.if_made_at_stop
         self.doubts = Doubts(self, journal, ways_to_park, past.doubts)
         self.stop = Stop(self, journal, self.doubts, lambda: self.count)
         self.quick_tools = QuickTools(journal, self.root, past.passed)
@@ -183,6 +184,7 @@ class Visit:
                 if not steps.settled.is_allowed(key):
                     left = yield from scope.turns.await_effects(steps.strands, steps.order)
                     if left:
+                        steps.park_if_made_at_stop(Diverged(left[0], self.step))
                         steps.park(_ASTRAY.format(was=left[0], now=self.step), self.step.line, key)
             scope = scope.parent
 

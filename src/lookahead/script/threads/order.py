@@ -293,7 +293,7 @@ class Order:
     def _suspect_at(self, head: Any) -> str | None:
         """A key to settle, if this is the beginning of a call that a thread made as Ctrl-C stopped the script."""
         step, strand = -head if type(head) is int else head[0] * (len(head) == 2), self._due.get(head)
-        return next((key for key, mark in self._suspects.items() if mark.strand == strand and step >= mark.step), None)
+        return next((key for key, one in self._suspects.items() if not one.is_job and one.covers(strand, step)), None)
 
     def _may_get_lock(self, head: object) -> bool:
         """Whether the thread whose turn it is waits for a lock, and another is free to release that."""
