@@ -15,14 +15,14 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 8 | C code repeats changes in a local run's folder, $TMPDIR, ~/.cache | fixed for a consumed file in the run's folder (park); rest open, now a known issue | journal/watching-c-code.md; xfail in test_files_still_open.py |
 | script 9 | The runtime shows | open | [stand_ins_show](bugs/stand_ins_show.md) |
 | script 11 | A held destructor hangs the exit | fixed | [held_destructor_hangs_exit](bugs/held_destructor_hangs_exit.md) |
-| script 12 | A marker file after a self-kill | open, no fix tried | xfail in test_stops_still_open.py |
+| script 12 | A marker file after a self-kill | fixed in a branch; open outside one | [marker_skips_rest_of_branch](bugs/marker_skips_rest_of_branch.md) |
 | script 13 | change before the next call; listings on threads | fixed (park), but for one clock tick | test_files_of_c_code.py |
 | script 14 | mmap or C writes to an open file; C prints | fixed for maps' last state and C appends (park); open for prints and overwritten bytes | test_files_of_c_code.py, test_files_still_open.py |
 | script 15 | a task's change before a park | open, no fix tried | xfail in test_files_still_open.py |
 | script 16 | Replay skips a SQLite function that looked idle in one call | fixed | [sqlite_function_judged_by_one_call](bugs/sqlite_function_judged_by_one_call.md) |
-| script 17 | select.poll readiness | open, no fix tried | xfail in test_files_still_open.py |
+| script 17 | select.poll readiness | fixed; open for a read that does not block | [poll_not_recorded](bugs/poll_not_recorded.md) |
 | script 18, cluster 31 | fork's or server's change on another machine | fixed for a side-effect tool's forks (park); open for servers | test_commands_elsewhere.py |
-| script 19 | modules as they are now; terminal | not tried | |
+| script 19 | Modules as they are now | not repeated | An edit parks once it reaches output, a file, a tool or a command: test_modules_and_log_servers.py |
 | script 20 | An older copy of a local run's state repeats side effects | no fix is possible | One disk is the only witness, and its old copy equals a real crash at that point |
 | script 22 | A variable that holds data is taken for a secret | fixed | [changed-secrets.md](changed-secrets.md) |
 | script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is open, in the README |
@@ -67,10 +67,11 @@ The models that tested each part left leads. This table has the outcomes of thos
 | README | retry repeats C appends | fixed (park) until the retry is past the earlier run | tests/client/test_retry.py |
 | README | rollback displaces outside files | fixed (park after the second try; like names pass) | test_restarts.py |
 | README | tight appends | fixed | test_tight_appends.py |
-| README | another writer's equal line | open, not tried | xfail in test_files_limits.py |
+| README | another writer's equal line | fixed, but for a kill in that write | Proof in [logs-are-appends.md](logs-are-appends.md) |
 | README | team's rename raises | fixed for os.rename/replace; open for os.link and C code | test_enclosures.py |
 | README | earlier release's cluster runs lose lines | fixed (proof or park) | test_old_snapshots.py |
-| README | 0.3.0's runs: writes beside threads unchecked; text buffered at first thread | open, not tried | existing xfails |
+| README | 0.3.0's runs: writes beside threads unchecked | open, not tried | existing xfail |
+| README | Text buffered at the first thread | fixed, unless a skipped tool starts it | [text_at_first_thread_not_compared](bugs/text_at_first_thread_not_compared.md) |
 | README | tryout's C code in $TMPDIR; spare folder's old path | fixed (park); tested by rule, not under the real fault | journal/bugs |
 | README 8 | A replaced cluster.toml | fixed | tests/cluster/test_secrets.py |
 | README 17 | Commits wait for three replicas | open | Proof in journal/damaged-disks.md; xfail in test_start_gate.py |
@@ -87,7 +88,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | leads, clients | `sqlite3.Connection(path)` parks; psycopg2's `reset()` parks | fixed; open | [sqlite_connection_made_directly_parks](bugs/sqlite_connection_made_directly_parks.md). `reset()` still parks in the clients load. |
 | leads, clients | Ctrl-C undoes `chdir` under a worker; an async tool swallows its cancellation | not repeated | One run each: the first parks, and the second is right |
 | leads, clients | `os.system` stopped by Ctrl-C, then `sys.exit(1)`, is replayed as a failure | within the brief | Repeated. `os.system` hides Ctrl-C from its caller, so Python gives the script that failure too. |
-| leads, clients | A `logging` line from a `finally` stays after Ctrl-C | open | Repeated: the extra line stays, as docs/files.md says. No real line was lost. xfail in test_stops_still_open.py |
+| leads, clients | A `logging` line from a `finally` stays after Ctrl-C | fixed | [logs-are-appends.md](logs-are-appends.md) |
 | leads, moves | owners and xattrs dropped | fixed; sparseness not tried | test_moved_programs.py |
 | leads, moves | popen_writes_db, popen_readdb, popen_import | not repeated | A load of 258 moves |
 | leads, moves | A to B to A with outside files | rule changed from reading; not run | other_machine_lacks_skipped_tools_files.md |

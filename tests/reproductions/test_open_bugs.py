@@ -13,6 +13,7 @@ import pytest
 
 BY_CHANCE = set()
 FIXED = {
+    "buffered_log_repeats_lines_on_resume",
     "claim_by_another_worker_taken_for_own",
     "clean_up_takes_back_a_workers_line",
     "emptied_spool_gets_old_lines_back_beside_threads",

@@ -53,10 +53,25 @@ tool(note)(1), logging.error("first"), die("echo yes >> out"), logging.error("ye
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line is matched by its text")
 @pytest.mark.parametrize("name", EQUAL_LINES)
 def test_another_writers_equal_line_is_not_taken_for_the_runs(attempts, name):
     attempts.write(APPENDS_HEAD + EQUAL_LINES[name])
+    if attempts.run(env={"CRASH": ""}).code >= 0:
+        pytest.fail("the script was not killed")
+    assert attempts.run().code == 75 or (attempts.cwd / "out").read_text().count("yes") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk is as if the run had made that write")
+def test_nor_is_one_that_comes_during_the_write_in_which_the_run_is_killed(attempts):
+    source = """
+file = open("out", "a")
+tool(note)(1), file.write("yes\\n")
+def rival(frame, event, function):
+    if event == "c_call" and function.__qualname__ == "FileIO.write":
+        die("echo yes >> out")
+sys.setprofile(rival), file.flush()
+"""
+    attempts.write(APPENDS_HEAD + source)
     if attempts.run(env={"CRASH": ""}).code >= 0:
         pytest.fail("the script was not killed")
     assert attempts.run().code == 75 or (attempts.cwd / "out").read_text().count("yes") == 2

@@ -74,15 +74,22 @@ os.system("true"), asyncio.run(both())
     assert not (attempts.cwd / "new").exists()
 
 
-@known("only select.select and the default selector are recorded")
-def test_a_pipe_is_as_ready_to_poll_as_it_was(attempts):
-    source = """
-import select
+LOOKS = {
+    "poll": "(poll := select.poll()).register(reader) or poll.poll(0)",
+    "epoll": "(poll := select.epoll()).register(reader, select.EPOLLIN) or poll.poll(timeout=0)",
+    "a selector": "(poll := selectors.PollSelector()).register(reader, selectors.EVENT_READ) and poll.select(0)",
+    "a read": "os.set_blocking(reader, False) or open(reader, 'rb').read()",
+}
+
+
+@pytest.mark.parametrize("look", [*[*LOOKS][:-1], pytest.param("a read", marks=known("only waits are recorded"))])
+def test_a_pipe_is_as_ready_as_it_was(attempts, look):
+    source = f"""
+import select, selectors
 reader, writer = os.pipe()
 IS_FIRST or os.write(writer, b"early")
-(poll := select.poll()).register(reader)
-was_ready = bool(poll.poll(0))
+was_ready = bool({LOOKS[look]})
 os.system("true"), crash(), print(was_ready)
 """
     crashed(attempts, source)
-    assert attempts.run().stdout != "True\n"
+    assert attempts.run().stdout == "False\n"

@@ -235,7 +235,17 @@ def test_files_get_the_numbers_that_they_get_under_python_while_a_child_runs(scr
     assert scripts.ahead(script)[:2] == scripts.plain(script)[:2]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a thread of a local script passes the output on, and dies with it")
 def test_a_commands_last_output_outlives_the_local_script_that_it_kills(scripts):
-    script = scripts.write("import os; os.system('kill -STOP $PPID; echo result; kill -9 $PPID')")
-    assert scripts.ahead(script).stdout == "result\n"
+    stop = "kill -STOP $PPID; while grep -h State: /proc/$PPID/task/*/status | grep -qv stopped; do :; done"
+    script = scripts.write(f"import os; os.system('echo first'); os.system('{stop}; echo result; kill -9 $PPID')")
+    assert scripts.ahead(script).stdout == "first\nresult\n"
+
+
+def test_the_process_that_sees_to_that_holds_no_pipe_of_the_scripts(scripts):
+    script = scripts.write("""
+        import os
+        reader, writer = os.pipe()
+        os.set_inheritable(writer, True), __import__("subprocess").run("true"), os.close(writer)
+        print(os.read(reader, 1))
+    """)
+    assert scripts.ahead(script).stdout == "b''\n"

@@ -6,7 +6,7 @@ those tests, so a stand-in is a built-in: its C function is `PyObject_Vectorcall
 
 from __future__ import annotations
 
-from types import ModuleType
+from types import MethodType, ModuleType
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -46,6 +46,16 @@ def imitate(original: Any, function: Callable[..., Any], module: str, name: str)
         doc = f"{name}{signature}\n--\n\n{doc}"
     definition = cpython.method_definition(name, _call, _FAST_CALL_WITH_KEYWORDS, doc)
     return _new(definition, cpython.Object(target), cpython.Object(module))
+
+
+def divert(method: Any, function: Callable[..., Any]) -> None:
+    """Make a bound built-in method call `function`, whoever holds it. That gets a copy of the original first."""
+    other = imitate(method, function, type(method.__self__).__module__, method.__name__)
+    target_of(other).__call__ = MethodType(function, other)
+    ours, theirs = (cpython.words(7).from_address(id(one)) for one in (other, method))
+    old, new = theirs[2:], ours[2:]  # The definition, `__self__`, the module, weak references and the way to call it.
+    old[3], new[3] = new[3], old[3]
+    ours[2:], theirs[2:] = old, new
 
 
 def target_of(stand_in: Any) -> Target:

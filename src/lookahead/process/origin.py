@@ -183,10 +183,6 @@ def is_called_by_script() -> bool:
     return frame is not None and is_users(frame.f_code.co_filename)
 
 
-def code() -> CodeType | None:
-    return frame.f_code if (frame := users_frame()) else None
-
-
 def modules() -> set[str]:
     """The top-level modules and packages through which the user's code has come here."""
     frame: FrameType | None = sys._getframe(1)

@@ -58,9 +58,14 @@ OTHERS = _kind(36, "path inode start end number")  # Others have appended these 
 QUIET = _kind(42, "handle number")  # Nothing is appended through it past the last mark, until that number's `WAKES`.
 WAKES = _kind(43, "number")  # It may be ahead of its `QUIET`.
 APPENDED = _kind(50, "handle total")  # The most bytes that the script can have appended through it so far.
+# A log has been closed, which had gained `own` bytes past `start` from a script that may have been stopping.
+LAST_LINES = _kind(51, "inode size time start own")
 
 # How an attempt ends.
-MARKER = _kind(13, "path source")  # `source` is the script's file and line, or None if the script has killed itself.
+# The script has killed itself. `source` is None if that had to follow, and else the line of the kill. It is a file and
+# a line where an earlier release has only guessed at a death.
+MARKER = _kind(13, "path source")
+DIES_AGAIN = _kind(52, "attempt")  # Replay has come to the same kill as that attempt.
 HEARD = _kind(46)  # A signal has come to stop the script, so what a thread or task does next may be its last words.
 UNWINDING = _kind(14, "why")  # The script may be stopping, as in `script.files.cleanups`. With 0, it no longer is.
 # How to take back the change that follows. For a commit, `time` is the number of its transaction.
@@ -68,6 +73,7 @@ UNDO = _kind(15, "how path mode time detail", inode=0, size=None)
 AFTER = _kind(30, "path state")  # How a clean-up has left a file.
 ASIDE = _kind(31)  # The next note is another thread's, and so no part of the main thread's clean-up.
 STOPS_WITH = _kind(44, "handle path inode size time *checksums")  # A stop has left it so, or made a thread close it.
+UNNOTED = _kind(53, "path stamp")  # It changed as the script stopped, with no other note. With no stamp, it is settled.
 STOPPED = _kind(16, "by_signal")  # The attempt has failed.
 DEALT = _kind(32, "attempt is_forgotten")  # Its clean-up is forgotten, or else is replayed.
 # Never stored: what follows came after the start of a stream that is to be asked again. Its reader wrote to `handles`.

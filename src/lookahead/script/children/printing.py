@@ -12,6 +12,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable
 
+    from lookahead.script.children.last_prints import LastPrints
     from lookahead.script.children.parts import Commands
     from lookahead.script.children.relay import Relay
     from lookahead.script.replay.tool_call import ToolCall
@@ -21,6 +22,7 @@ class Printing:
     def __init__(self, parts: Commands) -> None:
         self._parts, self._lock = parts, RLock()
         self._relays: list[Relay] = []
+        self._last_prints: LastPrints | None = None
         self._due: deque[tuple[int, int, int, bytes]] = deque()  # Where, after how much, whose, and what.
         self._tools: dict[int, dict[int, Relay]] = {}  # By step: those for its children that are not recorded.
 
@@ -33,13 +35,29 @@ class Printing:
             parts.prefix.ask()
             try:
                 with parts.steps.quiet:
-                    is_joined = 1 in made and os.path.sameopenfile(1, fd)
-                    made[fd] = made[1] if is_joined else Relay(fd, partial(self._emit, keep, parts.steps.bodies()))
+                    if 1 in made and os.path.sameopenfile(1, fd):
+                        made[fd] = made[1]
+                    else:
+                        made[fd] = Relay(fd, partial(self._emit, keep, parts.steps.bodies()), self._let_go)
+                        self._hold(made[fd].source, fd)
             except (OSError, RuntimeError):  # There is no such stream, or no room for another descriptor or thread.
                 continue
         with self._lock:
             self._relays = [relay for relay in {*self._relays, *made.values()} if not relay.is_done]
         return made
+
+    def _hold(self, source: int, target: int) -> None:
+        from lookahead.script.children.last_prints import LastPrints
+
+        if not self._parts.home.is_fresh:
+            with self._lock:
+                self._last_prints = self._last_prints or LastPrints()
+            self._last_prints.hold(source, target)
+
+    def _let_go(self, source: int) -> None:
+        if self._last_prints:
+            with self._parts.steps.quiet:
+                self._last_prints.drop(source)
 
     def for_tool(self) -> dict[int, int]:
         """The descriptors that an unrecorded child is to get in place of 1 and 2."""
@@ -86,17 +104,24 @@ class Printing:
         self.catch_up(everything=True)
         for relay in self._relays:
             relay.stop()
+        if self._last_prints:
+            self._last_prints.dismiss()
 
     def forget(self) -> None:
         """In a forked child."""
         relays, self._relays, self._due = self._relays, [], deque()
         for relay in relays:
             relay.abandon()
+        if self._last_prints:
+            self._last_prints.close()
 
     def _emit(self, keep: Callable[[int, bytes], None] | None, bodies: list[ToolCall], fd: int, data: bytes) -> None:
+        streams, is_local = self._parts.streams, not self._parts.home.is_fresh
+        if is_local:  # A kill would lose what has left the relay's pipe and not yet reached its target.
+            streams.send(fd, data)
         if keep:
             keep(fd, data)
         for body in bodies:  # In case replay has to skip it.
             if not body.has_ended:
                 body.printed(-fd, data)
-        self._parts.streams.pass_on(fd, data)
+        streams.pass_on(fd, data, is_sent=is_local)

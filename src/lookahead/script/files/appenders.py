@@ -6,6 +6,9 @@ down their lengths.
 
 What is left is matched by its text, but only up to the number of bytes that the script itself had appended. That count
 is kept ahead of each append. If replay's lines match more than that, one may be another writer's, and the run parks.
+
+A log's lines may differ on replay, and so may their lengths. Its count therefore starts from the file's size at each
+mark, and only what reaches the real file adds to it.
 """
 
 from __future__ import annotations
@@ -26,12 +29,14 @@ from lookahead.script.files.recorder import Allowance
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Iterable, Iterator
 
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
 
-_COUNT = Struct("qq")  # A handle's number and its count, in a local run's file of counts.
+# In a local run's file of counts: a handle's number and count, and its last append's inode, offset and size.
+_COUNT = Struct("qqQqq")
+_OLD_COUNT = Struct("qq")  # Version 1 has only the first two.
 _SLOTS = 4096
 _LONGEST_WAIT = 1.0
 
@@ -54,20 +59,36 @@ class Appenders:
 
     def count(self, handle: Handle, size: int) -> None:
         """Call before the script appends that many bytes."""
-        handle.total += size
+        if handle.scratch < 0 or not handle.is_log:
+            handle.total += size
         if handle.scratch < 0 and not (handle.is_rebuilt and self._recorder.home.is_fresh):
-            self.keep_count(handle)
+            self._keep_count(handle, size)
 
-    def keep_count(self, handle: Handle) -> None:
-        """Put the handle's count where a resume will find it. If that fails, the worst outcome is a park."""
+    def begin_log(self, handle: Handle) -> None:
+        """`logging` has opened this file."""
+        handle.is_log, handle.total, handle.total_at_mark = True, handle.size, handle.size
+        if handle.appends:
+            self.count(handle, 0)
+
+    def publish(self, handle: Handle, size: int) -> None:
+        """Call before that many bytes go from its scratch file to the real one."""
+        if handle.is_log:
+            earlier = self._counts.get(handle.number, sum(raw.stamp(raw.status(handle.path))[1:2]))
+            handle.total = max(handle.total, earlier) + size
+        self._keep_count(handle, 0)
+
+    def _keep_count(self, handle: Handle, size: int) -> None:
+        """Put the handle's count where a resume will find it. Its last `size` bytes have yet to be written."""
         if self._file >= 0 and (handle.slot >= 0 or self._take_slot(handle)):
             # Without the lock, one thread's older count could land after another's. The wait has a limit, since a
             # signal's handler may hold the lock while it waits for this thread's buffer.
             is_held = False
             try:
                 is_held = self._lock.acquire(True, _LONGEST_WAIT)
-                posix.pwrite(self._file, _COUNT.pack(handle.number, handle.total), handle.slot * _COUNT.size)
-            except OSError:
+                end = posix.fstat(handle.fds[0]).st_size if size else 0
+                row = _COUNT.pack(handle.number, handle.total, handle.backing, end, size)
+                posix.pwrite(self._file, row, handle.slot * _COUNT.size)
+            except (OSError, IndexError):
                 pass
             finally:
                 if is_held:
@@ -84,10 +105,17 @@ class Appenders:
             self._free.append(handle.slot)
             handle.slot = -1
 
+    def most_repeats(self, handle: Handle, has_rebooted: bool) -> int | None:
+        """Return how many more bytes of its log can be the run's own, if no count can have been lost."""
+        if handle.is_log and self._state and not has_rebooted and handle.number in self._counts:
+            return max(self._counts[handle.number] - handle.total_at_mark - handle.matched, 0)
+        return None
+
     def check_matches(self, handle: Handle, has_rebooted: bool) -> None:
         """Park if replay has found more of its bytes in the file than the run had appended."""
         recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark
-        if handle.is_log or handle.matched <= max(own, 0):
+        is_uncounted = handle.is_log and handle.number not in self._counts  # An earlier release has opened it.
+        if is_uncounted or handle.matched <= max(own, 0):
             return
         may_lack_count = has_rebooted or recorder.steps.lacks.append_counts
         if not (may_lack_count and handle.path.startswith(recorder.root)):
@@ -121,35 +149,42 @@ class Appenders:
 
     def note_others(self, was_end_seen: bool) -> None:
         """Call before replay appends anything."""
+        stamps = (raw.stamp(raw.status(os.fsdecode(name))) for name in self._read("appended-to").split(b"\0"))
+        sizes = {stamp[0]: stamp[1] for stamp in stamps if stamp}  # By inode, as the last attempt ended or later.
+        rows = self._read("lengths").split(b"\0")[:-1] if was_end_seen else ()
+        for inode, size, name in (row.split(b" ", 2) for row in rows):
+            now = raw.stamp(raw.status(path := os.fsdecode(name)))
+            if now and now[0] == int(inode) and now[1] > int(size):
+                sizes[now[0]] = int(size)
+                note = notes.OTHERS(self._recorder.short(path), now[0], int(size), now[1], self._recorder.number())
+                self._others.append(note)
+                self._recorder.add(*note)
+        for handle, total in self._last_counts(sizes):
+            if handle and total > self._counts.get(handle, -1):
+                self._counts[handle] = total
+                self._recorder.add(notes.APPENDED, handle, total)
+
+    def _last_counts(self, sizes: dict[int, int]) -> Iterator[tuple[int, ...]]:
+        """Yield each handle's count, less any part of its last append by which the file has not grown."""
+        yield from _rows(_OLD_COUNT, self._read("append-counts"))
+        for handle, total, inode, start, size in _rows(_COUNT, self._read("append-counts-2")):
+            missing = start + size - sizes.get(inode, -1)
+            yield handle, total - missing if 0 < missing <= size else total
+
+    def _read(self, name: str) -> bytes:
         with suppress(OSError):
-            counts = b"".join(raw.read_file(f"{self._state}/append-counts")) if self._state else b""
-            for handle, total in _COUNT.iter_unpack(counts[: len(counts) - len(counts) % _COUNT.size]):
-                if total > self._counts.get(handle, 0):
-                    self._counts[handle] = total
-                    self._recorder.add(notes.APPENDED, handle, total)
-        with suppress(OSError):
-            rows = (
-                b"".join(raw.read_file(f"{self._state}/lengths")).split(b"\0")[:-1]
-                if self._state and was_end_seen
-                else ()
-            )
-            for inode, size, name in (row.split(b" ", 2) for row in rows):
-                now = raw.stamp(raw.status(path := os.fsdecode(name)))
-                if now and now[0] == int(inode) and now[1] > int(size):
-                    note = notes.OTHERS(self._recorder.short(path), now[0], int(size), now[1], self._recorder.number())
-                    self._others.append(note)
-                    self._recorder.add(*note)
+            return b"".join(raw.read_file(f"{self._state}/{name}")) if self._state else b""
+        return b""
 
     def begin(self) -> None:
         """The earlier list stays, since this attempt may end before it has opened those files again."""
-        with suppress(OSError):
-            self._listed = set(map(os.fsdecode, b"".join(raw.read_file(f"{self._state}/appended-to")).split(b"\0")))
+        self._listed = set(map(os.fsdecode, self._read("appended-to").split(b"\0")))
 
     def add(self, path: str) -> None:
         if self._state and self._file < 0:
             with suppress(OSError):
                 flags = os.O_WRONLY | os.O_CREAT | raw.OURS
-                self._file = descriptors.keep(posix.open(f"{self._state}/append-counts", flags, 0o600))
+                self._file = descriptors.keep(posix.open(f"{self._state}/append-counts-2", flags, 0o600))
         if self._state and path not in self._listed:
             self._listed.add(path)
             with (
@@ -158,15 +193,19 @@ class Appenders:
             ):
                 raw.write(fd, os.fsencode(path) + b"\0")
 
-    def without_others(self, handle: Handle) -> bytes:
-        """Its file, past the last mark. What others have added to a line that the crash cut short is left in."""
+    def without_others(self, handle: Handle, end: int) -> bytes:
+        """Its file, from the last mark to `end`. What others have added to a line that the crash cut short stays in."""
         path, start, data = handle.path, handle.size, b""
         for others in self._others:
             is_same_file = (self._recorder.full(others.path), others.inode) == (path, handle.inode)
             if is_same_file and others.number > handle.number and others.start >= start:
                 data += b"".join(raw.read_file(path, start, others.start))
                 start = others.end if data[-1:] in b"\n" else others.start
-        return data + b"".join(raw.read_file(path, start))
+        return data + b"".join(raw.read_file(path, start, end))
+
+
+def _rows(layout: Struct, data: bytes) -> Iterator[tuple[int, ...]]:
+    return layout.iter_unpack(data[: len(data) - len(data) % layout.size])
 
 
 def _has_handlers() -> bool:

@@ -42,6 +42,7 @@ class CleanUp:
         self._recorder, self._contents = recorder, contents
         self.signal = 0  # `SIGNALLED` or `INTERRUPTED`, once one has come.
         self.signals, self.heard_at = 0, 0.0  # How many have come, and when the last did.
+        self.began = 0  # A file with a later time has changed since a handler raised, with no step or command between.
         self.opened_before = 0  # No handle that was open as the last came has a higher number.
         self._is_signal_noted = False
         self._why = 0  # As last noted.
@@ -59,11 +60,18 @@ class CleanUp:
         self._recorder.steps.stop.hear(has_raised, self._recorder.steps.count, kills_commands)
         self.opened_before = self._recorder.count
         self.signal = max(self.signal, INTERRUPTED if has_raised else SIGNALLED)
+        if has_raised and not self.began:
+            self.began = raw.next_tick()
 
     @property
     def is_interrupted(self) -> bool:
         """Whether a resume will forget the exception that a signal has raised, unless a step follows."""
         return self.signal == INTERRUPTED
+
+    @property
+    def may_be_stopping(self) -> bool:
+        """As `is_under_way`, for this thread. It notes nothing."""
+        return bool(self.signal or sys.exception() or hasattr(sys, "last_value")) and not self._recorder.home.is_fresh
 
     def note_signal(self) -> None:
         """Call before each look that is noted."""
@@ -90,7 +98,7 @@ class CleanUp:
     def pass_step(self, begins: bool) -> None:
         """What came before a step is replayed. So is what a tool did, unless a signal has cut that tool short."""
         if self._is_main() and (begins or self.signal != INTERRUPTED):
-            self.signal = min(self.signal, SIGNALLED)
+            self.signal, self.began = min(self.signal, SIGNALLED), 0
             if self._why:
                 self._note(0)
 

@@ -15,6 +15,7 @@ from lookahead.process import origin
 from lookahead.record import notes
 from lookahead.record.notes import OPERATION, PATH
 from lookahead.script.files import raw
+from lookahead.script.files.earlier import is_within
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -34,6 +35,7 @@ def install(stand_ins: StandIns) -> None:
         if key[OPERATION] == "import":
             versions.setdefault(key[PATH], set()).update(answer.value[1:3] for answer in answers)
     rewritten = {path for path in versions if len(versions[path]) > 1 or path in operations.earlier.changed}
+    rewritten.update(path for path in versions if is_within(path, operations.earlier.renamed))
     rewritten.update(note.path for note in operations.earlier.of(notes.EDITED))
 
     @wraps(plain)
@@ -48,7 +50,20 @@ def install(stand_ins: StandIns) -> None:
             hide_runtime_frames(error)
             raise
 
-    loader.get_code = get_code
+    plain_data = loader.get_data
+
+    @wraps(plain_data)
+    def get_data(self: Any, path: Any) -> Any:
+        """`py_compile` and `pkgutil` read through this."""
+        try:
+            is_import = str(sys._getframe(1).f_globals.get("__name__")).startswith(_IMPORTERS)
+            is_read = not is_import and type(path) is str and stand_ins.is_scripts()
+            return stand_ins.read_bytes(path) if is_read else plain_data(self, path)
+        except BaseException as error:
+            hide_runtime_frames(error)
+            raise
+
+    loader.get_code, loader.get_data = get_code, get_data
 
 
 def follow_searches(stand_ins: StandIns) -> None:
@@ -70,7 +85,10 @@ def follow_searches(stand_ins: StandIns) -> None:
             return specs[0] is not None
 
         is_replayed, is_found = stand_ins.operations.ask("module", name, search)
-        return None if not is_found else plain(name, path, target) if is_replayed else specs[0]
+        if is_found and is_replayed and not search():
+            with stand_ins.operations.recorder.quiet:
+                stand_ins.operations.recorder.refuse(f"go on without the module {name}, which the run had found")
+        return specs[0] if is_found else None
 
     finder.find_spec = classmethod(find_spec)
 

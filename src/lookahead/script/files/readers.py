@@ -30,6 +30,7 @@ class Reader:
         self._operations, self._handle, self._is_on, self._count = operations, handle, is_on, 0
         self._raw: Callable[[], Any] = ref(raw)
         raw.readinto, raw.readall, handle.notes_reads = self._readinto, self._readall, True
+        handle.reader = (raw.fileno(), self._raw) if raw.closefd else None
 
     def _readinto(self, buffer: Any) -> int | None:
         if (data := self._recall()) is not None:

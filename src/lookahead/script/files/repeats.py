@@ -5,15 +5,16 @@ from __future__ import annotations
 from collections import Counter
 
 
-def without_repeats(data: bytes, there: bytes) -> tuple[bytes, bytes] | None:
+def without_repeats(data: bytes, there: bytes, most: int | None = None) -> tuple[bytes, bytes] | None:
     """What to append in place of `data`, and what is left of `there`: the file's bytes that may be the run's own.
 
     Other writers' lines may lie among those, and threads may have written in another order. So unless one is the start
-    of the other, they are matched line by line. Returns None for binary data that differs.
+    of the other, they are matched line by line, up to `most` bytes. Returns None for binary data that differs.
     """
-    if there.startswith(data):
+    room = len(there) if most is None else most
+    if there.startswith(data) and len(data) <= room:
         return b"", there[len(data) :]
-    if data.startswith(there):
+    if data.startswith(there) and len(there) <= room:
         return data[len(there) :], b""
     if b"\0" in there or b"\0" in data:
         return None
@@ -21,8 +22,9 @@ def without_repeats(data: bytes, there: bytes) -> tuple[bytes, bytes] | None:
     left, new = Counter(lines), []
     *wanted, rest = data.split(b"\n")
     for line in wanted:
-        if left[line]:
+        if left[line] and len(line) < room:
             left[line] -= 1
+            room -= len(line) + 1
         else:
             new.append(line + b"\n")
     added = b"".join(new) + rest

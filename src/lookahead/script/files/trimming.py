@@ -2,7 +2,8 @@
 
 * What the script learnt last, if it had not acted on it. So an input that made it fail can be put right.
 * A *marker*: a small file that a script leaves just before it kills itself, so as not to do that in its next attempt
-  too. If replay were told again that the file is missing, it would.
+  too. If replay were told again that the file is missing, it would. Where the marker's branch has a way past the kill,
+  it counts only once a replay has come to that kill too.
 * A change that failed, if the script died of that. It has changed nothing, and its cause can be put right too.
 * The clean-up after Ctrl-C, SIGTERM or a fatal exception: see `cleanups`.
 """
@@ -11,7 +12,7 @@ from __future__ import annotations
 
 import os
 import stat
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 from lookahead.record import events, notes, older
 from lookahead.record.notes import OPERATION, PATH, STRETCH
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
     from lookahead.record.notes import Key, Note
 
 _LARGEST_MARKER = 32
+_AFTER_STEP = 1  # The kind of a mark.
 _ACTS = notes.ATTEMPT, notes.STEP, notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.ENDED, notes.SHOWN
 _KEYED = notes.SEEN, notes.BEGUN, notes.MADE
 _OF_CLEAN_UP = *_KEYED, notes.CLOSED
@@ -39,6 +41,7 @@ class Trimmer:
         self._is_forgotten: dict[int, bool] = {
             note.attempt: note.is_forgotten for note in saved if note.kind == notes.DEALT
         }
+        self._died_again = {note.attempt for note in saved if note.kind == notes.DIES_AGAIN}
         attempts = [note for note in saved if note.kind == notes.ATTEMPT]
         self._ends = [*(note.previous_end for note in attempts[1:]), ended]
         self._last_old = max((at for at, note in enumerate(attempts) if older.is_in_format_2(note)), default=-1)
@@ -48,7 +51,7 @@ class Trimmer:
 
     def __call__(self, saved: list[Note]) -> list[Note]:
         self._attempt += 1
-        saved = self._without_stopped_closes(saved)
+        saved = _without_last_mark(self._without_stopped_closes(saved))
         if self._attempt > self._last_old:
             saved = withdrawn.as_clean_up(self._older, saved, self._root, self._is_fresh)
         saved = _without_failure(self._without_marker(self._without_clean_up(_without_last_exits(saved))))
@@ -146,7 +149,7 @@ class Trimmer:
         found = raw.status(os.path.join(self._root, path), follow=False)
         is_last = all(note.key[PATH] == path for note in saved[at:] if note.kind == notes.MADE)
         is_small = found and (found.st_size <= _LARGEST_MARKER or not stat.S_ISREG(found.st_mode))
-        if not (is_small and is_last and source is None):  # With a source, an earlier release only guessed at a death.
+        if not (is_small and is_last and (source is None or self._attempt in self._died_again)):
             return saved
         return saved[:tail] + [note for note in saved[tail:] if note.kind not in _KEYED or note.key[PATH] != path]
 
@@ -171,6 +174,19 @@ def _without_last_exits(saved: list[Note]) -> list[Note]:
         return saved
     tail = next((at for at in reversed(range(len(saved))) if saved[at].kind == notes.STEP and saved[at].begins), 0)
     return saved[:tail] + [note for note in saved[tail:] if not _is_failed_exit(note)]
+
+
+def _without_last_mark(saved: list[Note]) -> list[Note]:
+    """Earlier releases marked files as a signal cut a tool short. Its second try has more lines by that point."""
+    at = _last_index(saved, notes.MARK)
+    if at < 0 or saved[at].key[-2] != _AFTER_STEP or notes.STOPPED(True) not in saved[at:]:
+        return saved
+    updates = starmap(notes.Update, saved[at].updates)
+    if any(one.version or one.was_flushed or not one.has_name for one in updates):
+        return saved
+    if any(note.kind == notes.STEP and note.begins for note in saved[at:]):
+        return saved
+    return saved[:at] + [note for note in saved[at + 1 :] if note.kind != notes.QUIET]
 
 
 def _is_failed_exit(note: Note) -> bool:

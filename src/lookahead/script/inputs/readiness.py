@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import sys
+from functools import partial
 from stat import S_ISFIFO
 
 from lookahead.process.origin import is_users
 from lookahead.script.files import raw
+from lookahead.script.inputs import polls
 from lookahead.script.patches import replace, wrap
 from lookahead.script.threads.strands import is_for_script
 from lookahead.transport.imports import when_imported
@@ -25,7 +27,7 @@ _PATIENCE, _LESS_PATIENCE = 5.0, 0.25
 def install(recorder: Recorder) -> None:
     patience = _PATIENCE
 
-    def in_time(look: Callable[[float], Any], is_ready: Callable[[Any], bool], timeout: float) -> Any:
+    def in_time(look: Callable[[float], Any], is_ready: Callable[[Any], bool], timeout: float, kind: str) -> Any:
         """What `look` gives, or None if the wait ran out."""
         nonlocal patience
         live: list[Any] = []
@@ -35,12 +37,12 @@ def install(recorder: Recorder) -> None:
             live.append(look(timeout))
             return is_ready(live[0])
 
-        if not recorder.recorded("ready", was_ready):
+        if not recorder.recorded(kind, was_ready):
             return None
         if live or is_ready(found := look(wait)):
             patience = _LESS_PATIENCE
             return live[0] if live else found
-        while recorder.recorded("ready", bool):  # Replay has read at once what had come in several pieces.
+        while recorder.recorded(kind, bool):  # Replay has read at once what had come in several pieces.
             pass
         return None
 
@@ -51,16 +53,25 @@ def install(recorder: Recorder) -> None:
             is_timed = isinstance(timeout, int | float) and timeout >= 0 and type(readers) in (list, tuple)
             if not (is_timed and not writers and is_users(sys._getframe(1).f_code.co_filename) and _are_pipes(readers)):
                 return real(readers, writers, others, timeout)
-            return in_time(lambda seconds: real(readers, writers, others, seconds), any, timeout) or ([], [], [])
+            return in_time(partial(real, readers, writers, others), any, timeout, "ready") or ([], [], [])
 
         replace(module, "select", select)
+        polls.install(module, poll)
+
+    def poll(look: Callable[[float], Any], fds: Iterable[Any], timeout: float) -> Any:
+        return in_time(look, bool, timeout, "polled") or [] if _are_pipes(fds) else look(timeout)
 
     def follow_selectors(module: Any) -> None:
-        @wrap(module.DefaultSelector, "select")
+        follow_selector(module.DefaultSelector, "ready")
+        for other in {module.PollSelector, module.SelectSelector} - {module.DefaultSelector}:
+            follow_selector(other, "polled")
+
+    def follow_selector(owner: type, kind: str) -> None:
+        @wrap(owner, "select")
         def _(select: Any, selector: Any, timeout: float | None = None) -> Any:
             if timeout is None or not (is_for_script() and _are_pipes(selector.get_map() or ())):
                 return select(selector, timeout)
-            return in_time(lambda seconds: select(selector, seconds), bool, max(timeout, 0)) or []
+            return in_time(lambda seconds: select(selector, seconds), bool, max(timeout, 0), kind) or []
 
     when_imported("select", follow_select)
     when_imported("selectors", follow_selectors)

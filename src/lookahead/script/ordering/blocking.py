@@ -11,6 +11,7 @@ from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
 from lookahead.script.boundary.strays import note_poll
+from lookahead.script.inputs import polls
 from lookahead.script.ordering import receiving
 from lookahead.script.ordering.native_clients import SENDING
 from lookahead.script.patches import caller_of, replace, wrap
@@ -29,7 +30,7 @@ if TYPE_CHECKING:
 _STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
     for name in """inputs.readiness inputs.stdin ordering.blocking ordering.receiving patches replay.readings runtime
-    children.lent_pipes threads.locks threads.races""".split()
+    children.lent_pipes inputs.polls threads.locks threads.races""".split()
 }
 """The modules whose frames may lie between the script's call and a built-in that waits."""
 _counted: set[str] = set()
@@ -195,57 +196,7 @@ def _select(waits: Waits, select: Any) -> None:
             raise
 
     replace(select, "select", wait)
-    make = select.poll
-    replace(select, "poll", lambda: _Poll(make(), waits) if _is_scripts() else make())
-    if hasattr(select, "epoll"):
-        select.epoll = _epoll_maker(waits, select.epoll)
-
-
-def _epoll_maker(waits: Waits, plain: Any) -> type:
-    """Event loops make theirs in a library, and get the built-in."""
-
-    class Maker(type):
-        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-            made = plain(*args, **kwargs)
-            return _Epoll(made, waits) if origin.is_users(sys._getframe(1).f_code.co_filename) else made
-
-        def __instancecheck__(cls, instance: object) -> bool:
-            return isinstance(instance, plain | _Epoll)
-
-        def __getattr__(cls, name: str) -> Any:
-            return getattr(plain, name)
-
-    return Maker("epoll", (), {"__module__": "select", "__doc__": plain.__doc__})
-
-
-class _Poll:
-    """It passes for a `select.poll` object."""
-
-    def __init__(self, plain: Any, waits: Waits) -> None:
-        self._plain, self._waits = plain, waits
-        self.register, self.modify, self.unregister = plain.register, plain.modify, plain.unregister
-
-    def poll(self, *args: Any, **kwargs: Any) -> Any:
-        if _is_scripts():
-            self._waits.happens()
-        return self._plain.poll(*args, **kwargs)
-
-    def __repr__(self) -> str:
-        return repr(self._plain)
-
-
-class _Epoll(_Poll):
-    """It passes for a `select.epoll` object."""
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(object.__getattribute__(self, "_plain"), name)
-
-    def __enter__(self) -> _Epoll:
-        self._plain.__enter__()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._plain.close()
+    polls.listeners.append((_is_scripts, waits.happens))
 
 
 def _signals(waits: Waits, signal: Any) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import select
 import sys
+from _io import TextIOWrapper
 from contextlib import suppress
 from functools import partial
 from os import write as plain_write
@@ -16,7 +17,7 @@ from lookahead.record.logs import NAMES as LOG_NAMES
 from lookahead.record.logs import begin as begin_log
 from lookahead.script.files import leases
 from lookahead.script.output.accounts import without_ids
-from lookahead.script.output.taps import as_bytes
+from lookahead.script.output.taps import as_bytes, buffer_of
 from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
@@ -28,7 +29,7 @@ if TYPE_CHECKING:
     from lookahead.script.files.tracker import Files
     from lookahead.script.output.logged import Logged
     from lookahead.script.output.printed import Prefix
-    from lookahead.script.output.sums import Sums
+    from lookahead.script.output.sums import Layer, Sums
     from lookahead.script.output.taps import Taps
     from lookahead.script.replay.steps import Steps
 
@@ -55,6 +56,7 @@ class Streams:
         self._steps, self._files, self._sums, self._taps = steps, files, sums, taps
         self._prefix, self._release = prefix, release
         sums.hear_prints = self.hear_writes
+        sums.layers.append(self._layers)
         self._hooked: list[Any] = []
         self._watched: list[Any] = []
         self._watchers = 0
@@ -87,17 +89,27 @@ class Streams:
             self._is_mixed = True
             self.watch()
 
+    def _layers(self) -> list[Layer]:
+        files: dict[Any, Callable[..., Any]] = {}
+        for index, stream in (0, sys.__stdout__), (2, sys.stdout):
+            buffer = buffer_of(stream) if type(stream) is TextIOWrapper else None
+            if any(getattr(buffer, "raw", buffer) is raw for raw in self._hooked[:1]):
+                if hasattr(buffer, "raw"):
+                    files.setdefault(buffer, partial(_through, self._write_buffer, index))
+                files.setdefault(stream, partial(_through, self._write_text, index))
+        return [] if 1 in self._files.handles.by_fd else [(self._sums.stdout, *pair) for pair in files.items()]
+
     def watch(self) -> None:
         """Report text until the matching `unwatch`. Outside tools, printing costs what it always does."""
         with self._lock:
             self._watchers += 1
             for index, stream in enumerate(_streams()):
                 if type(stream).__module__ == "_io" and "write" not in stream.__dict__ and _is_standard(stream):
-                    stream.write = partial(self._write_text, stream.write, index)
+                    stream.write = partial(self._write_text, _write_of(stream), index)
                     stream.flush = partial(self._write_text, stream.flush, index)
                     self._watched.append(stream)
                     if (buffer := buffer_of(stream)) and "write" not in buffer.__dict__:
-                        buffer.write = partial(self._write_buffer, buffer.write, index)
+                        buffer.write = partial(self._write_buffer, _write_of(buffer), index)
                         buffer.flush = partial(self._write_buffer, buffer.flush, index)
                         self._watched.append(buffer)
 
@@ -132,12 +144,19 @@ class Streams:
             except BlockingIOError:
                 select.select([], [fd], [])
 
-    def pass_on(self, fd: int, data: bytes) -> None:
-        """Write what a child has printed."""
+    def pass_on(self, fd: int, data: bytes, is_sent: bool = False) -> None:
+        """Log what a child has printed, and write it unless it `is_sent` already."""
         self._release()
         self.sizes[fd] += len(data)
+        if fd == 1 and not self._sums.is_mixed:
+            self._sums.add_in_order(self._sums.stdout, data)
         if self._logs:
             self._log(fd, data)
+        if not is_sent:
+            self.send(fd, data)
+
+    def send(self, fd: int, data: bytes) -> None:
+        self._release()
         while data:
             try:
                 data = data[plain_write(fd, data) :]
@@ -216,6 +235,8 @@ class Streams:
             self.logged.write(plain, data, get_ident() in self._repeating) if fd == 2 and self.logged else plain(data)
         )
         self.sizes[fd] += count or 0
+        if count and fd == 1 and not self._sums.is_mixed:
+            self._sums.add_in_order(self._sums.stdout, memoryview(data).cast("B")[:count])
         if count and self._logs:
             self._log(fd, data[:count] if type(data) is bytes else memoryview(data).cast("B")[:count])
         if count and self._watchers and get_ident() not in self._in_text and self._is_unbuffered(fd):
@@ -250,11 +271,13 @@ class Streams:
             self._prefix.add(data)
 
 
-def buffer_of(stream: Any) -> Any:
-    try:
-        return getattr(stream, "buffer", None)
-    except ValueError:  # It has been detached.
-        return None
+def _write_of(file: Any) -> Any:
+    """A bound built-in would be taken for one that the script has kept, and be heard of twice."""
+    return partial(type(file).write, file) if type(file).__module__ == "_io" else file.write
+
+
+def _through(hook: Callable[..., Any], index: int, plain: Any, /, *data: Any) -> Any:
+    return hook(plain, index, *data)
 
 
 def _is_standard(stream: Any) -> bool:

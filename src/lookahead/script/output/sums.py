@@ -7,21 +7,25 @@ The run parks at a difference, and no new side effect starts while anything is d
 
 Hearing of every `write` is slow, so that begins only with a second thread or task, when the output is said to *mix*.
 Until then a file has one account, of the blocks that leave its buffer, and `printed` checks standard output. A replay
-need not mix at the same moment as the run, so the main thread's accounts begin at a recorded point.
+need not mix at the same moment as the run, so the main thread's accounts begin at a recorded point. A *bridge*
+covers the gap: the text that was buffered as the output mixed, and what the main thread writes from then to that point.
+It is named by the offset at which it begins, so replay can fill it whether or not it has mixed by then.
 """
 
 from __future__ import annotations
 
 import os
 import sys
+from contextlib import suppress
 from time import monotonic, process_time
 
+from lookahead.core.built_ins import divert
 from lookahead.core.parking import OUTPUT
 from lookahead.process import origin
 from lookahead.process.threads import get_ident
 from lookahead.record import facts, trail
 from lookahead.record.notes import OPERATION, PATH
-from lookahead.script.files import pids
+from lookahead.script.files import pids, siblings
 from lookahead.script.output.accounts import NOTHING, Account
 from lookahead.script.threads.waiting import sit_out
 
@@ -38,7 +42,9 @@ if TYPE_CHECKING:
     from lookahead.script.output.printed import Prefix
     from lookahead.script.replay.steps import Steps
 
-    Key = tuple[int, int, int | str]  # A target, the step of the tool call in progress or 0, and a writer.
+    # A target, the step of the tool call in progress or 0, and a writer: a strand, blocks, or as bytes a bridge.
+    Key = tuple[int, int, int | str | bytes]
+    Layer = tuple["Target", Any, Callable[..., Any]]  # A file object, and what wraps a `write` method of it.
 
 STDOUT = 0
 """The target that is no file. A file's is the number of its handle."""
@@ -56,11 +62,14 @@ class Target:
         self.owner = owner  # The step of the tool call that opened it, or 0.
         self.accounts: dict[Key, Account] = {}
         self.changed: dict[Key, Account] = {}  # Since bytes last left the process for it.
+        self.offsets: dict[str, int] = {}  # By account of blocks: how much has been written in one order.
+        self.bridge: Key | None = None
 
 
 class Sums:
     hear_prints: Callable[[], None]  # Has `streams` tell of each write from now on.
     hear_files: Callable[[], None]  # The same for `taps`.
+    layers: list[Callable[[], list[Layer]]]  # Each of those two gives its file objects, the innermost first.
 
     def __init__(
         self, steps: Steps, files: Files, last_steps: LastSteps, prefix: Prefix, release: Callable[[], None], past: Past
@@ -69,7 +78,7 @@ class Sums:
         self._steps, self._files, self._last_steps = steps, files, last_steps
         self._prefix, self._release = prefix, release
         self.stdout = Target(None, 0)
-        self.is_mixed = False
+        self.is_mixed, self.layers = False, []
         self._blocks = "blocks 0"  # The writer of the account that a file has until then.
         self._start = steps.facts.first(facts.SUMS_START)
         self._has_started = False  # The main thread's accounts have begun.
@@ -83,6 +92,7 @@ class Sums:
         steps.strands.on_any_start = self._begin_thread
         if notes := steps.facts.take(facts.SUMS):
             self._load(notes, past)
+            self._find_bridge(self.stdout)
 
     @property
     def is_behind(self) -> bool:
@@ -123,10 +133,39 @@ class Sums:
 
     def mix(self) -> None:
         """A second thread or task is about to start."""
-        self.is_mixed = True
+        was_mixed, self.is_mixed = self.is_mixed, True
         self._prefix.mix()
+        if not (was_mixed or self._steps.detached):
+            self._hear_the_rest([layer for layers in self.layers for layer in layers()])
         self.hear_prints()
         self.hear_files()
+
+    def _hear_the_rest(self, layers: list[Layer]) -> None:
+        """Account for the text that is in buffers, and for any that will go through a `write` that has been kept."""
+        buffered = []
+        with self._steps.quiet, suppress(ImportError):  # A build may lack `_ctypes`.
+            from lookahead.script.output import unheard
+
+            for method in unheard.saved_writes([file for _, file, _ in layers]):
+                divert(method, next(wrapper for _, file, wrapper in layers if file is method.__self__))
+            buffered = [(target, unheard.bytes_in(file) + unheard.text_in(file)) for target, file, _ in layers]
+        for target, data in buffered:
+            if get_ident() == self._steps.main_thread:
+                series = self._series(target)
+                name = f"{series}@{target.offsets.get(series, 0)}".encode()
+                target.bridge = target.bridge or (target.number, self._step(), name)
+                self.add_in_order(target, data)
+            elif target.bridge:  # This thread's own text may be in there.
+                self._strike(target.bridge)
+                target.bridge = None
+
+    def _find_bridge(self, target: Target) -> Target:
+        target.bridge = next((key for key in self._earlier.get(target.number, ()) if type(key[2]) is bytes), None)
+        return target
+
+    def _series(self, target: Target) -> str:
+        """What a skipped tool has printed is printed again, so the offsets of standard output never start afresh."""
+        return self._blocks if target.handle else ""
 
     def _begin_thread(self) -> None:
         """Someone is about to start a thread. A library's leaves the output in one order until it writes."""
@@ -170,7 +209,7 @@ class Sums:
         if self._due and handle.is_rebuilt and recorder.home.is_fresh and not recorder.earlier.has_commands:
             for key in self._earlier.pop(handle.number, ()):  # Nothing else has seen what the run wrote there.
                 self._strike(key)
-        return Target(handle, self._step())
+        return self._find_bridge(Target(handle, self._step()))
 
     # Writes.
 
@@ -181,13 +220,28 @@ class Sums:
         # A library's own thread goes by clocks and waits that are not recorded, so it cannot write the same again.
         if writer is not None and (strands.current().works_for_script() if writer else self._has_started):
             self._add(target, (target.number, self._step(), writer), data)
+        elif writer == 0 and target.bridge and self._step() in (0, target.bridge[1]):
+            self.add_in_order(target, data)
+
+    def add_in_order(self, target: Target, data: Any) -> None:
+        """These bytes follow all that the main thread has written there, and its own account has not begun."""
+        offset = target.offsets.get(series := self._series(target), 0)
+        target.offsets[series] = offset + len(data)
+        if (key := target.bridge) and type(key[2]) is bytes:
+            name, _, start = key[2].decode().partition("@")
+            if name == series and (data := bytes(data[max(int(start) - offset, 0) :])):
+                self._add(target, key, data)
 
     def add_block(self, target: Target, data: Any) -> None:
         """These bytes are about to leave a file's buffer."""
         self.notice_writer()
         handle, key = target.handle, (target.number, target.owner, self._blocks)
+        if handle and self._files.handles.replayed:
+            siblings.pass_on(handle, data, self._files.handles.replayed, self._steps.is_alone())
         if appends := handle and handle.appends:
             self._files.handles.appenders.count(handle, len(data))
+        if not self.is_mixed:
+            self.add_in_order(target, data)
         if not self.is_mixed or key in self._due:
             self._add(target, key, bytes(data))
         is_real = handle and handle.scratch < 0 and not handle.is_rebuilt
@@ -199,7 +253,7 @@ class Sums:
     def _save_at_once(self, target: Target, blocks: Key) -> None:
         """An append cannot be taken back. Without this, a replay that appends something else would leave both."""
         with self._steps.journal.lock:
-            keys = [key for key in self.leave(target) if type(key[2]) is int]
+            keys = [key for key in self.leave(target) if type(key[2]) is not str]
             self._save(keys if self.is_mixed or target.owner != self._step() else [blocks])
         self._release()
 
@@ -212,7 +266,7 @@ class Sums:
             changed, target.changed = target.changed, {}
             keys = list(changed)
             for key in keys:
-                self._unsaved[key] = changed[key].total() if type(key[2]) is int else changed[key]
+                self._unsaved[key] = changed[key] if type(key[2]) is str else changed[key].total()
         return keys
 
     def close(self, target: Target) -> None:
@@ -265,7 +319,7 @@ class Sums:
         if self._unsaved and not self._last_steps.may_be_stopping():
             # Inside a tool call, a block may hold what that call has written, and replay may come to skip it.
             owner = None if step.employers else step.parent
-            self._save([key for key in self._unsaved if type(key[2]) is int or key[1] == owner])
+            self._save([key for key in self._unsaved if type(key[2]) is not str or key[1] == owner])
 
     def _save(self, keys: list[Key]) -> None:
         """Add to the trail those of these sums that are unsaved."""
@@ -326,7 +380,7 @@ class Sums:
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, and may write something else."""
         writer = self._steps.strands.writer()
-        keys = [key for key in list(self._due) if key[2] == writer]
+        keys = [key for key in list(self._due) if key[2] == writer or (writer == 0 and type(key[2]) is bytes)]
         for key in keys:
             self._strike(key)
         self._save(keys)

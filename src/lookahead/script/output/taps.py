@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from lookahead.script.boundary.refusals import Refusals
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.tracker import Files
-    from lookahead.script.output.sums import Sums, Target
+    from lookahead.script.output.sums import Layer, Sums, Target
     from lookahead.script.replay.steps import Steps
 
 _PLAIN: dict[type, Any] = {
@@ -35,6 +35,7 @@ class Taps:
     def __init__(self, steps: Steps, files: Files, sums: Sums, refusals: Refusals) -> None:
         self._steps, self._files, self._sums, self._refusals = steps, files, sums, refusals
         sums.hear_files = self.hear_writes
+        sums.layers.append(self._layers)
         self._targets: dict[int, Target] = {}  # By the number of their handle.
         self._opened: dict[int, tuple[Target, object]] = {}  # By the id of what `open` gave, with a reference to that.
         self._hooked: set[type] = set()
@@ -72,6 +73,14 @@ class Taps:
         """Pass on each write from now on."""
         for _, reference in list(self._opened.values()):
             self._hook(type(reference()))  # type: ignore[operator]
+
+    def _layers(self) -> list[Layer]:
+        layers: list[Layer] = []
+        for target, reference in list(self._opened.values()):
+            file = reference()  # type: ignore[operator]
+            inner = [buffer_of(file)] if type(file) is TextIOWrapper else []
+            layers += [(target, one, _write_by_class) for one in (*inner, file) if one is not None]
+        return layers
 
     def unhook(self) -> None:
         self._opened.clear()
@@ -146,6 +155,21 @@ class Taps:
         if not self._steps.detached:
             self._sums.add_block(target, data)
         return plain(data)
+
+
+def _write_by_class(plain: Any, /, *data: Any) -> Any:
+    try:
+        return type(plain.__self__).write(plain.__self__, *data)
+    except BaseException as error:
+        hide_runtime_frames(error)
+        raise
+
+
+def buffer_of(stream: Any) -> Any:
+    try:
+        return getattr(stream, "buffer", None)
+    except ValueError:  # It has been detached.
+        return None
 
 
 def as_bytes(data: Any, is_text: bool) -> bytes:

@@ -1,12 +1,13 @@
 """The handlers of `logging` that send over the network. The fence lets them pass, as it does all that `logging` does.
 
-Lines for a log server are like telemetry, which replay leaves out. A request is sent at most once, even after the last
-call. It is counted and not compared, or the alert about an error would park the resume that gets past that error.
+A record is sent at most once, even after the last call. It is counted and not compared, or the alert about an error
+would park the resume that gets past that error. A request waits for its note to be saved. A log server's line does not.
 """
 
 from __future__ import annotations
 
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 from lookahead.record import facts
@@ -16,12 +17,6 @@ _SENT_KEY = "log.request"
 
 
 def adapt(port: Port, handlers: Any) -> None:
-    @port.around(handlers.SocketHandler, "emit")
-    @port.around(handlers.SysLogHandler, "emit")
-    def _(real: Hook, handler: Any, record: Any) -> None:
-        if not port.steps.drops_telemetry():
-            real(handler, record)
-
     sent = Counter(word[0] for word in port.steps.facts.all(facts.LOG_REQUEST))
     moments = {word[1]: word[0] for word in port.steps.facts.all(facts.LOG_REQUEST)}
 
@@ -38,19 +33,32 @@ def adapt(port: Port, handlers: Any) -> None:
             )
         return port.steps.settled.is_done(_SENT_KEY)
 
-    @port.around(handlers.HTTPHandler, "emit")
-    def _(real: Hook, handler: Any, record: Any) -> None:
-        place = f"{handler.host}{handler.url} {record.name} {record.levelno} {record.funcName}"
+    def is_new(server: str, record: Any, was_sent_without_note: Callable[[], bool]) -> bool:
+        """Tell whether to send a record, and if so note that."""
+        place = f"{server} {record.name} {record.levelno} {record.funcName}"
         source = f"{place} {record.msg[:200]!r}" if type(record.msg) is str else place
         # A record has the time that it had before, also if its text holds the process id, or a buffer has held it.
         moment = f"{place} {record.lineno} {record.created}"
         if port.steps.is_tryout:  # Its note would not be saved.
-            return
+            return False
         if moment in moments:
             sent[moments[moment]] -= 1
         elif port.steps.is_trial or (sent[source] > 0 and (port.steps.is_resuming or port.steps.root.replaying)):
             sent[source] -= 1
-        elif not (port.is_old and was_sent_unnoted(handler)):
+        elif not was_sent_without_note():
             port.steps.facts.note(facts.LOG_REQUEST, (source, moment))
+            return True
+        return False
+
+    @port.around(handlers.SocketHandler, "emit")
+    @port.around(handlers.SysLogHandler, "emit")
+    def _(real: Hook, handler: Any, record: Any) -> None:
+        if is_new(type(handler).__name__, record, port.steps.drops_telemetry):
+            port.steps.journal.flush()
+            real(handler, record)
+
+    @port.around(handlers.HTTPHandler, "emit")
+    def _(real: Hook, handler: Any, record: Any) -> None:
+        if is_new(f"{handler.host}{handler.url}", record, lambda: port.is_old and was_sent_unnoted(handler)):
             port.steps.journal.save()
             real(handler, record)

@@ -1,0 +1,76 @@
+"""Takes back the lines that `logging` appended as a local script stopped, as is done for the rest of a clean-up.
+
+Other files are cut where they differ from what replay writes. A log may differ anywhere, by a process id or a library's
+line, so the run notes where its last lines begin.
+"""
+
+from __future__ import annotations
+
+import sys
+
+from lookahead.process.threads import get_ident
+from lookahead.record import notes
+from lookahead.script.files import raw
+from lookahead.script.files.cleanups import INTERRUPTED
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    import os
+
+    from lookahead.script.files.handle import Handle
+    from lookahead.script.files.recorder import Recorder
+
+
+class LastLines:
+    """It goes by inode, since several handlers may share a file."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._earlier = {note.inode: note for note in recorder.earlier.of(notes.LAST_LINES)}
+        # Where they begin, how many bytes the script has added since, and how many steps it had made by then.
+        self._tails: dict[int, tuple[int, int, int]] = {}
+
+    def count(self, handle: Handle, size: int, signal: int) -> None:
+        """The script is about to add to this log. It holds that file's lock, so this notes nothing."""
+        steps = self._recorder.steps
+        if not (signal or hasattr(sys, "last_value") or _is_handling_error(steps.main_thread)):
+            return self.forget(handle)
+        start, own, count = self._tails.get(handle.backing, (0, 0, -1))
+        if count < 0 or (count != steps.count and signal != INTERRUPTED):
+            start, own = sum(sum(raw.stamp(raw.status(fd))[1:2]) for fd in handle.fds[:1]), 0
+        self._tails[handle.backing] = start, own + size, steps.count
+        return None
+
+    def publish(self, handle: Handle, found: os.stat_result, size: int) -> None:
+        """The last bytes of its scratch file are about to be added to the real one, which is as `found`."""
+        if size and (tail := self._tails.pop(handle.backing, None)):
+            own = min(tail[1], size)
+            start, others, _ = self._tails.get(found.st_ino, (found.st_size + size - own, 0, 0))
+            self._tails[found.st_ino] = start, others + own, tail[2]
+
+    def forget(self, handle: Handle) -> None:
+        """The script has gone on."""
+        self._tails.pop(handle.backing, None)
+
+    def note(self, handle: Handle, stamp: tuple[int, ...]) -> None:
+        """The script has closed this file, or has ended."""
+        if handle.is_log and handle.appends and not self._recorder.home.is_fresh:
+            self._recorder.add(notes.LAST_LINES, *stamp, *self._tails.get(stamp[0], (0, 0, 0))[:2])
+
+    def take_back(self, handle: Handle) -> None:
+        """Replay is about to go on with a log that a clean-up had closed."""
+        note, now = self._earlier.pop(handle.inode, None), raw.stamp(raw.status(handle.path))
+        if not (note and note.own and now[:1] == (note.inode,) and handle.size < note.size <= now[1]):
+            return
+        if now[1:] == (note.start + note.own, note.time):
+            raw.truncate(handle.path, max(note.start, handle.size))
+        else:
+            self._recorder.refuse(f"leave in {handle.path}, among others' lines, what the run logged as it stopped")
+        self._recorder.add(notes.LAST_LINES, *now, 0, 0)
+        self._recorder.flush()
+
+
+def _is_handling_error(thread: int) -> bool:
+    """Another thread may be logging for this one, as that of a `QueueListener` does."""
+    error: object = sys.exception() if thread == get_ident() else sys._current_exceptions().get(thread)
+    return (error[1] if type(error) is tuple else error) is not None

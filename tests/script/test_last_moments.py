@@ -1,0 +1,182 @@
+"""What a script did to its logs and other files just as it was stopped or killed."""
+
+import pytest
+
+HEAD = """
+import atexit, ctypes, logging, queue, tempfile, threading
+from logging import FileHandler
+from logging.handlers import MemoryHandler, QueueHandler, QueueListener, WatchedFileHandler
+from pathlib import Path
+signal.signal(signal.SIGINT, signal.default_int_handler)
+log, libc, BY = logging.getLogger("a"), ctypes.CDLL(None), os.environ.get("BY")
+say = log.warning
+
+def stop():
+    assert BY != "error"
+    BY and signal.raise_signal(getattr(signal, BY))
+
+def beside_a_thread():
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+"""
+LOGS = {
+    "a handler": 'log.addHandler(FileHandler("log"))',
+    "one that is buffered": 'log.addHandler(MemoryHandler(3, target=FileHandler("log")))',
+    "one that is watched": 'log.addHandler(WatchedFileHandler("log"))',
+    "a listener": """
+log.addHandler(QueueHandler(lines := queue.Queue()))
+(listener := QueueListener(lines, FileHandler("log"))).start(), atexit.register(listener.stop)
+say = lambda text: (log.warning(text), lines.join())
+""",
+    "a plain file": 'file = open("log", "a")\nsay = lambda text: print(text, file=file, flush=True)',
+}
+CODES = {"error": 1, "SIGINT": -2, "SIGKILL": -9}
+CLEANS_UP = """
+done = 0
+try:
+    say("begun"), tool(note)(done := 1), stop(), say("on"), tool(note)(done := 2)
+finally:
+    say(f"did {done}"), time.sleep(0.001), say("bye")
+"""
+
+
+def stopped(attempts, source, by):
+    attempts.write(HEAD + source)
+    outcome = attempts.run(env={"BY": by})
+    if outcome.code != CODES[by]:
+        pytest.fail(outcome.stderr)
+
+
+def lines_after_resume(attempts):
+    attempts.finish()
+    return (attempts.cwd / "log").read_text().splitlines()
+
+
+@pytest.mark.parametrize("by", ["SIGINT", "error"])
+@pytest.mark.parametrize("name", LOGS)
+def test_the_lines_of_a_clean_up_are_taken_back(attempts, name, by):
+    stopped(attempts, LOGS[name] + CLEANS_UP, by)
+    assert lines_after_resume(attempts) == ["begun", "on", "did 2", "bye"]
+
+
+def test_earlier_lines_stay_though_replay_would_log_others(attempts):
+    stopped(attempts, f"{LOGS['a handler']}, beside_a_thread(), BY and say('only once'){CLEANS_UP}", "SIGINT")
+    assert lines_after_resume(attempts) == ["only once", "begun", "on", "did 2", "bye"]
+
+
+def test_a_clean_ups_lines_among_those_of_others_park_the_run(attempts):
+    stopped(attempts, LOGS["a handler"] + CLEANS_UP, "SIGINT")
+    with open(attempts.cwd / "log", "a") as file:
+        file.write("theirs\n")
+    assert "logged as it stopped" in attempts.park()
+    assert attempts.settle("--not-done").code == 0
+    assert (attempts.cwd / "log").read_text().startswith("begun\ndid 1\nbye\ntheirs\non\ndid 2\n")
+
+
+AS_EARLIER_RELEASES = "\nsys.modules['lookahead.script.files.cleanups'].CleanUp.may_be_stopping = False"
+
+
+@pytest.mark.parametrize("start", [*LOGS.values(), LOGS["a plain file"] + AS_EARLIER_RELEASES], ids=[*LOGS, "marked"])
+def test_a_tool_that_ctrl_c_cut_short_loses_none_of_its_later_lines(attempts, start):
+    source = '\ntool(prefetch=True)(lambda: (os.getpid(), say("in"), stop(), say("out")) and 0)(), say("end")'
+    stopped(attempts, start + source, "SIGINT")
+    assert lines_after_resume(attempts) == ["in", "out", "end"]
+
+
+def test_a_shared_log_gets_lines_that_equal_those_of_others_unaided(attempts):
+    source = ', beside_a_thread(), say("ok"), BY and libc.system(b"echo ok >> log"), stop(), say("ok"), tool(note)(1)'
+    stopped(attempts, LOGS["a handler"] + source, "SIGKILL")
+    assert lines_after_resume(attempts) == ["ok"] * 3
+
+
+TWO_HANDLES = """
+files = open("log", "a"), open("log", "a")
+say = lambda text: [print(text, file=file, flush=True) for file in files]
+beside_a_thread(), say("a"), tool(note)(1), say("b"), stop(), say("c"), say("d"), tool(note)(2)
+"""
+
+
+def test_one_handle_does_not_take_anothers_new_line_for_its_own(attempts):
+    stopped(attempts, TWO_HANDLES, "SIGKILL")
+    assert sorted(lines_after_resume(attempts)) == [*"aabbccdd"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each handle's new lines are added in one piece")
+def test_the_lines_of_two_handles_keep_their_order(attempts):
+    stopped(attempts, TWO_HANDLES, "SIGKILL")
+    assert lines_after_resume(attempts) == [*"aabbccdd"]
+
+
+MARKS = """
+tool(note)(1)
+if not os.path.exists("marker"):
+    with open("marker", "w"):
+        pass
+    {}os.kill(os.getpid(), 9)
+    print("first time")
+print("end")
+"""
+
+
+def test_a_resume_does_not_see_a_marker_if_it_need_not_die_again(attempts):
+    stopped(attempts, MARKS.format("BY and "), "SIGKILL")
+    assert attempts.finish() == "first time\nend\n"
+
+
+@pytest.mark.parametrize(("condition", "deaths"), [("", 1), ("os.sep and ", 2)])
+def test_it_does_once_the_kill_is_known_to_come_again(attempts, condition, deaths):
+    attempts.write(HEAD + MARKS.format(condition))
+    assert [attempts.run().code for _ in range(deaths)] == [-9] * deaths
+    assert attempts.finish() == attempts.finish() == "end\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a count of the script's attempts")
+def test_nor_does_it_see_one_that_was_made_outside_any_branch(attempts):
+    source = 'is_new = not os.path.exists("seen")\nPath("seen").touch(), BY and os.kill(os.getpid(), 9), print(is_new)'
+    stopped(attempts, source, "SIGKILL")
+    assert attempts.run().stdout != "False\n"
+
+
+KILLED_AMID = """
+import posix
+def rival(event, args):
+    if BY and event in ("os.mkdir", "open") and "job" in str(args[0]) and args[1] != "x":
+        libc.system(f"{'touch' if event == 'open' else 'mkdir'} {args[0]}".encode()), libc.kill(os.getpid(), 9)
+sys.addaudithook(rival), tool(note)(1)
+"""
+
+
+@pytest.mark.parametrize("claim", ['os.mkdir("job")', 'open("job", "x")', 'Path("job").touch(exist_ok=False)'])
+def test_a_claim_that_a_rival_may_have_won_as_the_run_died_parks(attempts, claim):
+    stopped(attempts, f"{KILLED_AMID}{claim}, tool(note)(2)", "SIGKILL")
+    assert "another process may have made it" in attempts.park() and attempts.notes() == ["1"]
+    assert attempts.settle("--not-done").code == 0
+
+
+@pytest.mark.parametrize(
+    "make",
+    ['os.makedirs("job", exist_ok=True)', 'Path("job").mkdir(exist_ok=True)', 'tempfile.mkdtemp("job", dir=".")'],
+)
+def test_a_folder_that_is_no_claim_does_not(attempts, make):
+    stopped(attempts, f"{KILLED_AMID}{make}, tool(note)(2)", "SIGKILL")
+    attempts.finish()
+    assert attempts.notes() == ["1", "2"]
+
+
+SAVES_BY_C = """
+libc.close(libc.creat(b"before", 0o600)) if BY else None
+try:
+    tool(note)(done := 1), stop(), tool(note)(done := 2)
+finally:
+    Path("by Python").touch(), libc.close(libc.creat(b"rows-%d" % done, 0o600))
+"""
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_a_file_that_c_code_wrote_in_a_clean_up_parks_until_it_is_removed_or_accepted(attempts, is_removed):
+    stopped(attempts, SAVES_BY_C, "SIGINT")
+    assert "rows-1, which C code may have written" in attempts.park() and attempts.notes() == ["1"]
+    if is_removed:
+        (attempts.cwd / "rows-1").unlink()
+    assert (attempts.run() if is_removed else attempts.settle("--not-done")).code == 0
+    attempts.finish()
+    assert attempts.notes() == ["1", "2"]

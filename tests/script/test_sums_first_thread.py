@@ -1,0 +1,70 @@
+"""Replay compares the text that is on its way out as the first thread or task starts."""
+
+import pytest
+
+from .test_order import PRELUDE, crash, env  # noqa: F401
+from .test_sums import END, SKIPPED, has_parked
+
+OUTS = {
+    "standard output": "out, text = sys.stdout, 'é' + os.environ['TEXT']",
+    "its buffer": "out, text = sys.stdout.buffer, os.environb[b'TEXT']",
+    "a text file": "out, text = open('out', 'a'), os.environ['TEXT']",
+    "a binary file": "out, text = open('out', 'w+b'), os.environb[b'TEXT']",
+}
+WAYS = {
+    "by a method that was kept": "write = out.write\nside_by_side(lambda: (write(text), out.flush()))",
+    "in a buffer": "out.write(text), out.write(text), side_by_side(int), out.flush()",
+    "in a buffer, as a tool starts it": "out.write(text), tool(lambda: side_by_side(int))(), out.flush()",
+    "after a library's first task": "import anyio\nanyio.run(anyio.sleep, 0), out.write(text), out.flush()",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("out", OUTS)
+def test_other_text_parks_and_the_same_text_does_not(attempts, env, out, way):  # noqa: F811
+    attempts.write(f"{PRELUDE}{OUTS[out]}\n{WAYS[way]}{END}")
+    env = env | {"PYTHONUNBUFFERED": ""}
+    crash(attempts, env | {"TEXT": "one"})
+    assert has_parked(attempts, attempts.run(env=env | {"TEXT": "two"}))
+    attempts.finish(env=env | {"TEXT": "one"})
+    assert attempts.notes() == ["new"]
+
+
+@pytest.mark.parametrize("is_early", ["FIRST", "not FIRST"])
+@pytest.mark.parametrize("out", ["standard output", "a text file"])
+def test_a_library_may_start_its_task_at_another_point_on_replay(attempts, env, out, is_early):  # noqa: F811
+    source = f"""
+import anyio
+out.write(text), out.flush(), out.write(text), {is_early} and anyio.run(anyio.sleep, 0)
+out.write(text), out.flush(), out.write(text), anyio.run(anyio.sleep, 0), out.write(text), out.flush()
+"""
+    attempts.write(PRELUDE + OUTS[out] + source + END)
+    env = env | {"PYTHONUNBUFFERED": "", "TEXT": "one"}
+    crash(attempts, env)
+    attempts.finish(env=env)
+    assert attempts.notes() == ["new"]
+
+
+def test_a_kept_write_method_goes_on_working_as_under_python(attempts, env):  # noqa: F811
+    source = """
+import weakref
+plain, add = sys.stdout.write, open("out", "w").write
+sys.stdout.write, alive = lambda text: plain(text.upper()), weakref.ref(add)
+side_by_side(lambda: print("loud", add("text"), add.__name__))
+try:
+    add(1)
+except TypeError as error:
+    print(error)
+del add
+print(alive(), open("out").read())
+"""
+    attempts.write(PRELUDE + source)
+    assert attempts.finish(env=env) == attempts.scripts.plain(attempts.path, **attempts.how(env)).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that text is in the account of the tool's call")
+def test_other_text_in_a_buffer_parks_if_a_tool_that_replay_skips_starts_the_thread(attempts, env):  # noqa: F811
+    tools = SKIPPED.format("side_by_side(int)").rpartition("say(\"before\")")[0]
+    attempts.write(f"{PRELUDE}{tools}print(os.environ['TEXT']), send(), sys.stdout.flush(){END}")
+    crash(attempts, env | {"PYTHONUNBUFFERED": "", "TEXT": "one"})
+    assert attempts.run(env=env | {"PYTHONUNBUFFERED": "", "TEXT": "two"}).code == 75
