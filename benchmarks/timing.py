@@ -76,7 +76,7 @@ def timed(command, url, env, *, copies=1, cores=None, timeout=3600):
 
 def _wait(process, deadline):
     """As `process.wait(timeout)`, without the delay of its polling."""
-    with open(os.pidfd_open(process.pid), "rb") as ended:
+    with open(ctypes.CDLL(None).syscall(434, process.pid, 0), "rb") as ended:  # conda has no `os.pidfd_open`.
         if not select.select([ended], [], [], max(0, deadline - time.time()))[0]:
             process.kill()
     return process.wait()

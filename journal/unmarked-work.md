@@ -14,7 +14,7 @@ both the shadow and the script do the same work. The limit is local work done on
 | Addresses, by `repr` and `hash` | | Those of functions, classes and NaNs are in the key. An instance's ends the worker, since keying it would miss every object that is younger than the snapshot. |
 | Codecs, which reach the user's code by a name | | They end the worker. |
 | A set that was added to and restored | Its items are equal, but its later order may not be. | The key has its table. |
-| Clocks | Unmapping the kernel's clock pages. Every worker of the unit tests died: CPython 3.11 reads the monotonic clock to take any lock. | The pages are blanked, so that a reading becomes a system call. The monotonic clock is let through, and only the walk keeps it out. |
+| Clocks | Unmapping the kernel's clock pages. Every worker of the unit tests died: CPython 3.11 reads the monotonic clock to take any lock. | The pages are blanked, so that a reading becomes a system call. The monotonic clock is let through, and its stand-ins keep it out. |
 | A resume | | It computes the value again, since the key has addresses. |
 
 ## Doing it once

@@ -1,5 +1,7 @@
 """What a package's C code does unseen: it waits, sends on a connection of its own, or opens a named pipe."""
 
+import subprocess
+
 import cffi
 import pytest
 from support.waiting import wait_until
@@ -70,14 +72,29 @@ def test_a_lookup_waits_for_the_first_read_in_c(world, package):
     world.same(package + "r, w = os.pipe()\nos.write(w, b'.')\nask('first')\nc_code.take(r)\nprint(look('/state'))")
 
 
+def test_a_lookup_waits_for_a_read_in_c_that_does_not_block(world, package):
+    answer_by_first(world)
+    start = "r, w = os.pipe()\nos.write(w, b'..'), c_code.take(r), ask('first')\n"
+    world.same(f"{package}{start}c_code.take(r)\nprint(look('/state'))")
+
+
+def test_a_lookup_waits_for_a_poll_by_ctypes(world, package):
+    answer_by_first(world)
+    start = "r, w = os.pipe()\nos.write(w, b'.'), c_code.poll(r), ask('first')\n"
+    world.same(f"{package}{start}c_code.poll(r)\nprint(look('/state'))")
+
+
 UNCOUNTED = pytest.mark.xfail(raises=AssertionError, strict=False, reason="it shows only if the thread loses its core")
 
 
-@pytest.mark.parametrize("look", ["take", pytest.param("poll", marks=UNCOUNTED)])
-def test_a_lookup_waits_for_a_read_in_c_that_does_not_block(world, package, look):
+@pytest.mark.parametrize("name", ["recv", pytest.param("poll", marks=UNCOUNTED)])
+def test_a_lookup_waits_for_a_look_by_a_compiled_library(world, scripts, name):
+    source = scripts.write(f"int {name}(int, int, int, int); int look(void) {{ return {name}(0, 0, 0, 64); }}", "l.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library := f"{source}.so", source], check=True)
+    module = scripts.write(f"import ctypes\nlook = ctypes.CDLL({library!r}).look", "site-packages/compiled.py")
     answer_by_first(world)
-    start = "r, w = os.pipe()\nos.write(w, b'..'), c_code.take(r), c_code.poll(r), ask('first')\n"
-    world.same(f"{package}{start}c_code.{look}(r)\nprint(look('/state'))")
+    head = f"sys.path.append({str(module.parent)!r})\nimport compiled\n"
+    world.same(head + "ask('first')\ncompiled.look()\nprint(look('/state'))")
 
 
 def test_a_lookup_waits_for_a_brief_connection_through_a_module_that_cffi_has_compiled(world, scripts):

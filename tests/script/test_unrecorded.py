@@ -180,3 +180,30 @@ def test_tools_may_recurse_as_deeply_as_under_plain_python(scripts):
             print("too deep", sys.getrecursionlimit())
         """
     assert scripts.same(scripts.write(source)).stdout == "950 1 1000\ntoo deep 1000\n"
+
+
+def test_a_tools_warnings_and_logs_name_its_caller(scripts):
+    source = """
+        import logging, sys, warnings
+        from lookahead import tool
+        logging.basicConfig(format="%(funcName)s %(lineno)s", stream=sys.stdout)
+        warnings.showwarning = lambda message, kind, file, line, *_: print(message, file == __file__, line)
+
+        @tool
+        def old():
+            warnings.warn("old", stacklevel=2), logging.error("", stacklevel=2)
+
+        def main():
+            old(), old()
+            old()
+
+        main()
+        """
+    assert scripts.same(scripts.write(source)).stdout.count("old True") == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="what a bare socket gave is not recorded")
+def test_a_read_that_cannot_be_skipped_is_not_made_again(attempts, heard):
+    attempts.write(PRELUDE + "seen = []\ntool(prefetch=True)(lambda: seen.append(send('ask')))(), crash()")
+    attempts.crash(), attempts.run()
+    assert len(heard) == 1

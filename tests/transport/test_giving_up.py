@@ -496,6 +496,14 @@ def test_a_resume_does_not_wait_for_the_end_of_a_feed_that_keeps_sending(resumed
     assert resumed(source) == "b'tick\\n'\n"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing tells a long answer from an endless one")
+def test_an_endless_answer_to_a_post_is_left_once_its_script_has_died(run, server):
+    run('feed = urllib.request.urlopen(URL + "/lines/job", b"")\npost("note"), crash()', env={"FIRST": "1"})
+    is_left = server.awaits("hung-up/job")
+    server.add("job/end")
+    assert is_left
+
+
 def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(resumed):
     source = """
         async def main():

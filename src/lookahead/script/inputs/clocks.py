@@ -16,6 +16,7 @@ from functools import partial
 from itertools import repeat, starmap
 
 from lookahead.core.built_ins import target_of
+from lookahead.process import forks
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record.older import Lacks
 from lookahead.script.boundary import overdue
@@ -121,6 +122,8 @@ class _Clock:
             series = self._script if caller is not None and caller is self._users else self._find_series(depth + 1)
         if series is None:
             return self._real()
+        if self._name not in _CPU_CLOCKS:
+            forks.end_if_sealed()  # The kernel lets the monotonic clock through.
         if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
         is_heard = self._recorder.overdue.hears_clocks and self.thread is not None

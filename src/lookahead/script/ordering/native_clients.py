@@ -1,7 +1,8 @@
 """Finds native code that can open connections of its own, and that has no adapter.
 
 A connection that such code opens and closes between two calls leaves nothing in the process to look at. What can be
-seen is that the code is loaded, and that it imports the C library's `connect`.
+seen is that the code is loaded, and that it imports the C library's `connect`. Code that can take in word
+of a change unseen, as by `recv`, is treated alike.
 """
 
 from __future__ import annotations
@@ -16,7 +17,9 @@ from functools import cache
 from lookahead.script.boundary.fence.untraced import ACCOUNTED_FOR
 
 SENDING = "connect", "sendto"
-WAITING = "sleep", "select", "recv", "recvfrom", "recvmsg", "epoll_wait", "flock"  # Or a name that ends so.
+LOOKING = "select", "recv", "recvfrom", "recvmsg", "epoll_wait"
+"""If these find something ready, the kernel counts nothing. Nor does it for `poll`, but all Rust code names that."""
+WAITING = "sleep", *LOOKING, "flock"  # Or a name that ends so.
 # The connections of these are Python's own sockets, or stay open, where `fence/sockets.py` finds them.
 _IN_SIGHT = ACCOUNTED_FOR | set("cv2 ddtrace duckdb gevent lxml onnxruntime polars pyarrow torch".split())
 _PLUG_INS = "libnss_", "libpython"  # Loaded by the C library, or by a program that embeds Python.
@@ -81,7 +84,7 @@ def _read(path: str) -> tuple[str, list[str], bool, bool]:
                 names[tag].append(text[at : text.find(b"\0", at)].decode(errors="surrogateescape"))
         own_name = "".join(names[_OWN_NAME])
         # A linker may store a name as the end of a longer one. ODBC's manager loads its drivers only as it connects.
-        is_named = any(f"{name}\0".encode() in text for name in (*SENDING, "SQLDriverConnect"))
+        is_named = any(f"{name}\0".encode() in text for name in (*SENDING, *LOOKING, "SQLDriverConnect"))
         waits = any(f"{name}\0".encode() in text for name in WAITING)
         return own_name, names[_NEEDED], is_named and not own_name.startswith(_NOT_CLIENTS), waits
     return "", [], False, False

@@ -38,7 +38,8 @@ def model_shelve(shelve: Any) -> None:
         with contextlib.suppress(*dbm.error, Blocked):
             shelf.dict = {} if flag == "n" else dbm.open(path, "r")  # noqa: SIM115
             if connection := getattr(shelf.dict, "_cx", None):  # From Python 3.13, it is SQLite.
-                databases.move_to_memory(connection)
+                with contextlib.suppress(connection.Error):
+                    databases.load_file(connection, shelf.path)
 
     def keys(shelf: Any) -> Iterator[str]:
         return iter({**dict.fromkeys(key.decode() for key in shelf.dict.keys()), **_stored(shelf)})  # noqa: SIM118

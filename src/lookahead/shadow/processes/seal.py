@@ -2,7 +2,7 @@
 
 This does not rest on the walk in `purity.unmarked`. The kernel kills at any system call but those for memory and
 for one descriptor. A clock is read with no system call, from pages that the kernel shares. Those are blanked, which
-makes the C library ask the kernel. Python's own locks read the monotonic clock, so only the walk keeps that one out.
+makes the C library ask the kernel. Python's own locks read the monotonic clock, so its stand-ins keep that one out.
 Two things are out of both the kernel's sight and the walk's, and get traps: codecs, and the addresses of objects.
 """
 
