@@ -8,7 +8,11 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 1 | A global's file or `__del__` at exit | fixed | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) |
 | script 2, cluster 38 | A token made from the clock is old after a resume | within the brief | It is what Python sends after a pause of that length. `transport/test_as_the_client_would.py` |
 | script 3 | what C code read differs on a resume | fixed for opens and listings (park); open for stat, access and draws | test_files_of_c_code.py; xfail in test_files_still_open.py |
-| script 4, 10, 21, 23, 25, 37, 39; cluster 25, 32, 33, 44, 47 | Calls asked again, both tries shown, `displaced`, addresses, telemetry, runners' variables, and submits with no id | not tried | |
+| script 21, 23, 25; cluster 25, 32, 33, 44, 47 | `displaced`, addresses, telemetry, runners' variables, and submits with no id | not tried | |
+| script 4 | Consumed calls are asked again | open for a raw socket; the rest within the brief | [raw_read_made_again](bugs/raw_read_made_again.md). A finished tool's workers were not asked again, and an unfinished one's were. A quick function gave the same value |
+| script 10 | Both tries of a cut stream show on standard error | repeated; not changed | Each attempt wrote its own words there as they came, and standard output had only the second answer. Shown words cannot be taken back |
+| script 37 | A quick closed function is sent twice | not repeated | 24 calls of about 1 ms, behind slow ones, each went once. A second copy would be a wasted guess |
+| script 39 | The monotonic clock passes the seal | not repeated for unmarked work; fixed for `pure=True` | [pure_work_reads_monotonic_clock](bugs/pure_work_reads_monotonic_clock.md) |
 | script 5, cluster 28 | A retry after a timeout is sent | within the brief | It is a new occurrence, as under Python |
 | script 6 | An early result misses another's change | within the brief | The promise is equality with a run in which each call gave its recorded result |
 | script 7, cluster 30 | A stall draws out a timeout around a command or computation | not tried | still in docs/promises.md 1 |
@@ -35,7 +39,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 34 | tracer leaves a busy thread | fixed (park) | busy_thread_outlasts_tracer |
 | script 35 | link by C code | fixed earlier | c_link_delivers_again |
 | script 36, 40 | A lookup predates C code's wait | fixed in part, open | [unknown-means-stale.md](unknown-means-stale.md), [c_read_that_does_not_block](bugs/c_read_that_does_not_block.md) |
-| script 38 | A streamed guess is held, so a first-byte watchdog can fire | not tried | |
+| script 38 | A streamed guess is held, so a first-byte watchdog can fire | repeated; not changed | At a server that answers at once, the first byte took 0.28 s, so only a shorter watchdog fires. Without the hold, [failed guesses reach the script](only-whole-successes.md) |
 | script 42 | Needless parks with databases | not tried | Parks only |
 | script 45 | The test that CI refused | fixed | [garbage_taken_for_use_of_address](bugs/garbage_taken_for_use_of_address.md) |
 | cluster 1 | Collapse after a zone is lost | not repeated | 9 gateways on one full core, 240 live runs: journal/proof-on-many-machines.md. Stays in the README |
