@@ -58,6 +58,15 @@ def insist(client=http, note=int):
             return status
         note()
 
+def tries(count=5):
+    for _ in range(count):
+        yield pay()
+
+def first_success():
+    for status in tries():
+        if status == 200:
+            return status
+
 async def insist_in_a_task():
     async with httpx.AsyncClient(base_url=http.base_url, headers=http.headers, timeout=600) as client:
         while True:
@@ -119,6 +128,10 @@ def payments(place):
         "tool(with_decorator)()",
         "tool(insist)()",
         "asyncio.run(insist_in_a_task())",
+        "next(status for status in iter(pay, None) if status != 429)",
+        "any(status == 200 for status in tries()) * 200",
+        "any(pay() == 200 for _ in range(5)) * 200",
+        "first_success()",
     ],
 )
 def test_a_script_or_client_that_retries_it_goes_on(place, call):
@@ -146,17 +159,12 @@ def test_a_script_that_acts_on_the_refusal_parks_before_that_shows(place, line):
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 2), settled.stderr
 
 
-def test_the_next_turn_of_a_loop_is_not_taken_for_a_retry(place):
-    start_refused(place, "print(vote())")
+@pytest.mark.parametrize("call", ["vote()", "sum(100 for status in tries(2) if status == 200)"])
+def test_the_next_turn_of_a_loop_is_not_taken_for_a_retry(place, call):
+    start_refused(place, f"print({call})")
     assert (place.finish(PARKED), payments(place)) == ("", 1)
     settled = place.cli("settle", "--not-done", "--wait")
     assert (settled.code, settled.stdout, payments(place)) == (0, "200\n", 3), settled.stderr
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="only a loop statement is known for a retry")
-def test_a_script_whose_generator_retries_it_goes_on(clustered):
-    start_refused(clustered, "print(next(status for status in iter(pay, None) if status != 429))")
-    assert clustered.finish() == "200\n"
 
 
 def test_a_cluster_does_not_take_the_saved_refusal_for_a_late_outcome(clustered):

@@ -317,14 +317,84 @@ def test_an_event_that_a_late_job_could_have_set_and_did_not_is_not_held(scripts
     assert run(scripts, WITHIN_REACH)[0].stdout == "False\n"
 
 
+# Under Python each job takes half a second. Here they take turns, so that the last ends after the timers' time.
+IN_TURN = """
+from lookahead import tool
+post("set"), post("release/a")
+work = tool(quota="box")(lambda: time.sleep(0.5) or "done")
+[pool.submit(work) for _ in range(14)]
+"""
+SLEEPERS = """
+def once():
+    job = pool.submit(work)
+    time.sleep(SECONDS)
+    return job.done()
+
+def by_a_list():
+    got = []
+    threading.Thread(target=lambda: got.append(work())).start()
+    time.sleep(SECONDS)
+    if not got:
+        return post("again")
+    return True
+
+def counted():
+    job = pool.submit(work)
+    for _ in range(SECONDS * 10):
+        if job.done():
+            return True
+        time.sleep(0.1)
+
+def retried():
+    for attempt in range(2):
+        (thread := threading.Thread(target=work)).start()
+        time.sleep(SECONDS)
+        if not thread.is_alive():
+            return attempt == 0
+
+jobs = [*map(pool.submit, [once, by_a_list, counted, retried])]
+print(*(job.result() for job in jobs))
+"""
+REPORTS = """
+items, done = queue.Queue(), threading.Event()
+pool.submit(lambda: (items.put(work()), done.set()))
+
+def dots():
+    while not done.wait(SECONDS):
+        sys.stdout.write(".")
+
+pool.submit(dots)
+while True:
+    try:
+        print(items.get(timeout=SECONDS))
+        break
+    except queue.Empty:
+        print("waiting")
+"""
+
+
+@pytest.mark.parametrize(("source", "words"), [(SLEEPERS, ["True"] * 4), (REPORTS, ["done"])], ids=["sleeps", "prints"])
+def test_neither_a_sleep_before_a_look_nor_a_loop_that_prints_counts_it(scripts, source, words):
+    outcome, _ = run(scripts, IN_TURN + source)
+    assert (outcome.code, outcome.stdout.split()) == (0, words), outcome.stderr
+
+
+def test_a_wait_that_has_held_one_timer_does_not_hold_its_setters_next(monkeypatch):
+    monkeypatch.setattr(slot_waits, "monotonic", lambda: 7)
+    calls = [SimpleNamespace(needed=0, left=5, ended=inf)]
+    assert (slot_waits.time_owed(1, 6, calls, [], lag=0), slot_waits.time_owed(1, 6, calls, [], lag=5)) == (1, 0)
+
+
 COUNTED = """
 job = pool.submit(post, "quick/a")
 time.sleep(2), print(job.done()), post("set"), post("release/a")
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a look after a sleep cannot be told from a progress line")
-def test_a_deadline_that_is_kept_by_sleeping_does_not_count_it(scripts):
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the slot is freed only after the look, so to hold the sleep would hang"
+)
+def test_a_sleep_does_not_run_out_behind_another_of_the_scripts_calls(scripts):
     outcome, _ = run(scripts, COUNTED)
     assert outcome.code == PARKED or outcome.stdout == "True\n"
 

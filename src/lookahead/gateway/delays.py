@@ -7,7 +7,7 @@ import time
 from collections.abc import Mapping
 
 from lookahead.core.identity import OF_PROCESS
-from lookahead.core.messages import LEAST_DELAY
+from lookahead.core.messages import LEAST_DELAY, UNDER_WAY
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.interfaces import FlightOwner
 
@@ -38,7 +38,10 @@ class Delays:
         now = time.time()
         ends = tuple(f"-{key.removeprefix(OF_PROCESS)}" for key in keys.split() if key.startswith(OF_PROCESS))
         workers = {key for key in (*self._calls, *self._ended) if key.endswith(ends)} if ends else ()
-        found = ((key, times) for key in (*keys.split(), *workers) if (times := self._times(key)))
+        found = [(key, times) for key in (*keys.split(), *workers) if (times := self._times(key))]
+        for key, call in self._calls.items() if UNDER_WAY in keys.split() else ():
+            if call.needed_at is not None and call.flight and call.flight.started and not call.done:
+                found.append((key, (call.needed_at, call.needed_at + _of(call), math.inf)))
         return "".join(f"\n{key} " + " ".join(f"{now - at:f}" for at in times) for key, times in found).encode()
 
     def _times(self, key: str) -> tuple[float, float, float] | None:

@@ -44,6 +44,48 @@ def path_to(place: Place) -> list[ast.AST]:
     return path
 
 
+def path_to_item(place: Place) -> list[ast.AST]:
+    """As `path_to`, if a loop takes its next item there. It is rewritten so that each turn begins with a call."""
+    parents = _parse(place[0])
+    for node in parents:
+        items = node.generators[0].iter if isinstance(node, ast.GeneratorExp) else getattr(node, "iter", None)
+        if items and not isinstance(node, ast.comprehension) and place[1:] in (_span(node), _span(items)):
+            path = [node]
+            while path[-1] in parents:
+                path.append(parents[path[-1]])
+            loop: Any = _as_loop(node, path[1]) if isinstance(node, ast.GeneratorExp) else node
+            if not loop:
+                return []
+            call = ast.Call(ast.Name("next", ast.Load()), [], [])
+            taking = ast.copy_location(ast.Assign([loop.target], call), node)
+            turns = ast.copy_location(ast.While(ast.Constant(True), [taking, *loop.body], []), node)
+            return [call, taking, turns, *path[1:]]
+    return []
+
+
+def with_search_as_loop(path: list[ast.AST]) -> list[ast.AST]:
+    """Rewrite the path to a call in the condition of a search, such as `any(pay() == 200 for _ in range(3))`."""
+    for n, node in enumerate(path):
+        if isinstance(node, ast.GeneratorExp) and (loop := _as_loop(node, path[n + 1])):
+            branch: Any = loop.body[0]
+            if path[0] in ast.walk(branch.test):
+                return [*path[:n], branch.test, branch, loop, *path[n + 1 :]]
+    return path
+
+
+def _as_loop(search: ast.GeneratorExp, reader: ast.AST) -> ast.For | None:
+    """Return the loop that a generator expression stands for, if its reader stops at the first match."""
+    (each, *more), name = search.generators, name_of(reader)
+    if more or name not in ("next", "any"):
+        return None
+    found = ast.BoolOp(ast.And(), [*each.ifs, *[search.elt] * (name == "any")])
+    return ast.copy_location(ast.For(each.target, each.iter, [ast.If(found, [ast.Return(search.elt)], [])], []), search)
+
+
+def _span(node: Any) -> tuple[int, int, int, int]:
+    return node.lineno, node.end_lineno, node.col_offset, node.end_col_offset
+
+
 def body_of(file: str, line: int, name: str) -> list[ast.stmt]:
     """Return the statements of the function that begins at this line, with its decorators."""
     found = (node for node in _parse(file) if isinstance(node, ast.FunctionDef) and node.name == name)
@@ -59,6 +101,12 @@ def in_function(path: list[ast.AST]) -> list[ast.AST]:
 
 def loop_of(path: list[ast.AST]) -> ast.While | ast.For | ast.AsyncFor | None:
     return next((node for node in in_function(path) if isinstance(node, LOOPS)), None)
+
+
+def block_of(inner: ast.AST, outer: ast.AST) -> list[Any]:
+    """Return the statements of `outer` among which `inner` stands, or else only `inner`."""
+    blocks = [getattr(outer, name, None) for name in ("body", "orelse", "finalbody")]
+    return next((block for block in blocks if isinstance(block, list) and inner in block), [inner])
 
 
 def name_of(node: ast.AST) -> str:
@@ -134,8 +182,7 @@ class Turn:
         return ways
 
     def _climb(self, inner: ast.AST, outer: ast.AST) -> None:
-        blocks = [getattr(outer, name, None) for name in ("body", "orelse", "finalbody")]
-        block: list[Any] = next((block for block in blocks if isinstance(block, list) and inner in block), [inner])
+        block = block_of(inner, outer)
         self._then(block[block.index(inner) + 1 :])
         if isinstance(outer, ast.Return) or (isinstance(outer, ast.If) and inner is outer.test):
             self._then([outer])

@@ -59,13 +59,16 @@ class Refusals:
     def _is_retry(self, refused: list[tuple[FrameType, origin.Place | None]]) -> bool:
         """Go by the innermost call that has lasted from the refused request to this one."""
         now = dict(_callers())
-        frame, place = next((each for each in refused if each[0] in now), (None, None))
+        lasting = (each for each in refused if each[0] in now)
+        frame, place = next(lasting, (None, None))
         if not (frame and place):
             return frame is not None
         with self._steps.quiet:
-            from lookahead.script.boundary.retry_loops import is_retried_at
+            from lookahead.script.boundary.retry_loops import is_retried_at, takes_item
 
-            if now[frame] != place or not is_retried_at(place):
+            outer, at = next(lasting, (None, None))
+            reader = at if outer and now[outer] == at and takes_item(outer) else None
+            if now[frame] != place or not is_retried_at(place, takes_item(frame), reader):
                 return False
         self._flush_output()  # That parks the run, if the script has printed anything since.
         return True

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import ast
 from functools import lru_cache
+from opcode import opname
+from types import FrameType
 
 from lookahead.process.origin import Place
 from lookahead.script.boundary import flow
@@ -17,10 +19,13 @@ _CHORES = *flow.CHORES, "close", "aclose", "raise_for_status"
 
 
 @lru_cache(256)
-def is_retried_at(place: Place) -> bool:
-    path = flow.path_to(place)
+def is_retried_at(place: Place, is_item: bool = False, reader: Place | None = None) -> bool:
+    """A try `is_item` if a loop takes it from an iterator. A generator that yields each leaves it to its `reader`."""
+    path = flow.path_to_item(place) if is_item else flow.with_search_as_loop(flow.path_to(place))
     if not (loop := flow.loop_of(path)):
         return False
+    if _only_yields(path, loop):
+        return reader is not None and is_retried_at(reader, is_item=True)
     success = flow.Turn(path, _judge, has_raised=False)
     if success.ways - {flow.RAISES} != {flow.LEAVES}:
         return False
@@ -34,6 +39,16 @@ def is_retried_at(place: Place) -> bool:
     later += [node for node in ast.walk(function) if getattr(node, "lineno", 0) > (loop.end_lineno or 0)]
     read = {node.id for node in later if isinstance(node, ast.Name) and type(node.ctx) is ast.Load}
     return not (kept and is_shared) and kept.isdisjoint(read)
+
+
+def takes_item(frame: FrameType) -> bool:
+    names = (opname[code] for code in frame.f_code.co_code[frame.f_lasti :: -2])
+    return next(name for name in names if name != "CACHE") == "FOR_ITER"
+
+
+def _only_yields(path: list[ast.AST], loop: ast.AST) -> bool:
+    given = path[2] if isinstance(path[1], ast.Await) else path[1]
+    return isinstance(given, ast.Yield) and not any(_may_keep(node) and node not in path for node in ast.walk(loop))
 
 
 def _may_keep(node: ast.AST) -> bool:

@@ -31,7 +31,7 @@ _MEMORY = 600.0  # Seconds for which a strand with no call under way is remember
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "born", "ended", "key", "left", "made", "maker_began", "makers", "needed"
+    __slots__ = "born", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
 
     def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
@@ -39,6 +39,7 @@ class Times:
         self.left = self.needed if key else inf
         self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
         self.born = strand.born
+        self.held: dict[int, float] = {}  # By strand: for how long this has held its timers that have gone off.
 
     @property
     def is_effect(self) -> bool:
@@ -104,29 +105,39 @@ def ahead_in_pool(calls: list[Times], own: list[Times], jobs: list[Any]) -> list
 
 
 def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times]:
-    """Take in what `gateway.delays` says of those calls that it has held back. Return those of the strand's workers."""
-    by_key, now, workers = {call.key.encode(): call for call in calls}, monotonic(), []
+    """Take in what `gateway.delays` says of those calls that it has held back. Return the others that it names."""
+    by_key, now, others = {call.key.encode(): call for call in calls}, monotonic(), []
     for call in calls:
         call.left = min(call.left, now) if call.key else call.left  # Another gateway may have sent it since.
     for key, *ages in map(bytes.split, answer):
         if key not in by_key:
-            workers.append(by_key.setdefault(key, Times(key.decode(), strand)))
+            others.append(by_key.setdefault(key, Times(key.decode(), strand)))
         call = by_key[key]
         call.needed, call.left, call.ended = (now - float(age) for age in ages)
-    return workers
+    return others
 
 
-def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Times]) -> float:
+def lag(calls: list[Times], setter: Strand) -> float:
+    """Return how much of these calls' waits the setter's earlier timers have left out already."""
+    return max((min(call.held.get(setter.name, 0.0), call.waited()) for call in calls), default=0.0)
+
+
+def note_hold(calls: list[Times], setter: Strand, seconds: float) -> None:
+    for call in calls:
+        call.held[setter.name] = call.held.get(setter.name, 0.0) + seconds
+
+
+def time_owed(seconds: float, since: float, calls: list[Times], awaited: list[Times], lag: float = 0.0) -> float:
     """Return for how much longer a timer of this length has to run, if it was set at the time `since`.
 
     Of the `calls` that it covers, it is known to be waiting for those that are `awaited`.
     """
     now = monotonic()
     timed = [call for call in awaited if call.ended == inf] or [call for call in calls if call.ended == inf]
-    if any(now - call.left >= seconds + max(0.0, since - call.needed) for call in timed):
+    if any(now - call.left >= seconds + max(0.0, since - lag - call.needed) for call in timed):
         return 0.0
     waited = lost(calls, since)
-    owed = since + seconds + waited - now
+    owed = since + seconds + waited - lag - now
     return max(min(owed, seconds), LEAST_DELAY) if waited and owed > 0 else 0.0
 
 

@@ -87,15 +87,15 @@ class Question:
     """Asks the gateway whether the run has been served without a break for the last so many seconds."""
 
     def __init__(
-        self, gateway: Gateway, seconds: float, calls: list[slot_waits.Times] | None = None, pids: Sequence[int] = ()
+        self, gateway: Gateway, seconds: float, calls: list[slot_waits.Times] | None = None, others: Sequence[str] = ()
     ) -> None:
-        """The answer also tells for how long these `calls` have waited, and those of the children with these `pids`."""
-        self.workers_calls: list[slot_waits.Times] = []
+        """The answer also tells for how long these `calls` have waited, and the `others` that those keys stand for."""
+        self.other_calls: list[slot_waits.Times] = []
         self._gateway, self._calls, self.asked_at = gateway, calls or [], monotonic()
         self._key = f"{CALM}{round(min(seconds, 1e6) * 1000)}.{next(_numbers)}"
         self._inbox: deque[Any] = deque()
         gateway.link.inboxes[self._key] = self._inbox
-        keys = " ".join([*(call.key for call in self._calls if call.key), *(f"{OF_PROCESS}{pid}" for pid in pids)])
+        keys = " ".join([*(call.key for call in self._calls if call.key), *others])
         gateway.link.send(Need(self._key, Call("", None, keys), None))
 
     def is_answered(self) -> bool:
@@ -119,7 +119,7 @@ class Question:
         if not (self._inbox and type(self._inbox[0]) is Part):
             return 0.0
         owed, *waits = self._inbox[0].data.splitlines()
-        self.workers_calls = slot_waits.learn(self._calls, waits, self._gateway.steps.strands.current())
+        self.other_calls = slot_waits.learn(self._calls, waits, self._gateway.steps.strands.current())
         return float(owed)
 
 
@@ -141,7 +141,8 @@ class Timer:
 
         If it waits on a `subject`, such as an event, it covers all calls as long as one may be holding that up.
         """
-        if setter and seconds > 0 and abs(since - setter.deadline[1]) < _SAME_MOMENT:
+        self._is_whole = not (setter and seconds > 0 and abs(since - setter.deadline[1]) < _SAME_MOMENT)
+        if setter and not self._is_whole:
             seconds, since = seconds + since - setter.deadline[0], setter.deadline[0]  # It is the rest of that one.
         self._setter, self._subject = setter, subject if jobs is None else None
         self._seconds, self._since, steps = seconds, since, gateway.steps
@@ -164,7 +165,8 @@ class Timer:
         self._may_be_stalled = through_stalls and is_in_doubt(gateway, seconds)
         pids = awaited.workers_behind(jobs, subject) if gateway.may_hold_up else []
         if self._may_be_stalled or pids or any(call.key for call in self._calls):
-            self._question = Question(gateway, seconds * self._may_be_stalled, self._calls, pids)
+            workers = [f"{OF_PROCESS}{pid}" for pid in pids]
+            self._question = Question(gateway, seconds * self._may_be_stalled, self._calls, workers)
 
     @property
     def is_due(self) -> bool:
@@ -181,11 +183,14 @@ class Timer:
         stalled = self._question.close() if self._question else 0.0
         calls = self._calls if self._jobs is None else slot_waits.ahead_in_pool(self._calls, self._timed, self._jobs)
         deciding = [call for call in self._awaited if call.ended == _NEVER] or self._calls
-        workers = self._question.workers_calls if self._question else []
-        queued = slot_waits.time_owed(self._seconds, self._since, calls + workers, workers or deciding)
+        workers = self._question.other_calls if self._question else []
+        lag = slot_waits.lag(calls, self._setter) if self._setter and self._is_whole else 0.0
+        queued = slot_waits.time_owed(self._seconds, self._since, calls + workers, workers or deciding, lag)
         owed = max(self._owed, stalled, queued if queued and self._is_held_by(calls, bool(workers)) else 0.0)
         if not owed:
             _went_off_at = monotonic()
+            if self._setter and self._is_whole:
+                slot_waits.note_hold(calls, self._setter, max(0.0, _went_off_at - self._since - self._seconds))
         if self._question and self._may_be_stalled and is_answered and not stalled:
             _calm = monotonic(), self._seconds
             if self._seconds >= _SHORTEST_STALL and not owed:
