@@ -55,3 +55,20 @@ def test_calls_count_once_after_a_cancel_and_after_their_gateway_was_paused(star
     wait_until(lambda: sim.log("cancelled"), 120)
     client.cancel(run)
     wait_until(lambda: counted()[0] == 2, 60)
+
+
+def test_a_stream_that_would_die_with_its_gateway_counts_before_its_end_and_once(start_cluster, start_sim, scripts):
+    cluster, sim = start_cluster("--runners=1", "--gateways=1"), start_sim()
+    streamed = ASK.replace('"small",', '"small", "stream": True, "stream_options": {"include_usage": True},')
+    streamed = streamed.replace("json.load(", "list(").replace('["usage"]["total_tokens"]', "")
+    client = Team(cluster, "red").client
+
+    def counted():
+        return [(row["calls"], row["estimated_tokens"] > 0) for row in client.usage()["usage"]]
+
+    sim.script(["hold"])
+    run = client.submit(scripts.write(streamed), env=sim.env("held"))
+    wait_until(lambda: counted() == [(1, True)], 60)
+    sim.release()
+    assert client.wait(run).code == 0
+    wait_until(lambda: counted() == [(1, False)], 60)

@@ -3,12 +3,16 @@
 A try that a runner sends outlives its gateway, which cannot know whether another will go on with it. So every gateway
 charges for each try that it has had. Unless it has saved the try's end as the run's owner, the charge bears the try's
 name, and the store keeps one charge for each name.
+
+A try that the gateway sends dies with it. So the next report charges it by name at its likely size, until its end
+replaces that.
 """
 
 from __future__ import annotations
 
 import asyncio
 import time
+import uuid
 from collections import Counter, defaultdict
 from functools import partial
 from typing import Any, NamedTuple
@@ -20,6 +24,7 @@ from lookahead.gateway.interfaces import FlightOwner, FlightSession
 from lookahead.quota.account import Account, Amount
 
 _NOTICED_SECONDS = 0.25  # A shorter wait is only for the store's next grant.
+
 _LEAST = Amount(1, 1e-9)  # A call whose size is not known needs a grant too.
 _UNSEEN_INPUT = 200_000  # Tokens. A prompt that names a file may fill a model's window, and most take about this many.
 
@@ -28,6 +33,15 @@ class _Opened(NamedTuple):
     most: Amount
     is_guess: bool
     prompt: int
+    script: str
+    model: str
+    likely: int  # Tokens.
+    name: str = ""  # Under which it stands charged at that size.
+
+
+def _split(tokens: int, prompt: int) -> tuple[int, ...]:
+    """Tokens of which the server has not stated the kind are a prompt, then output."""
+    return min(tokens, prompt), 0, 0, max(0, tokens - prompt)
 
 
 class Till:
@@ -106,6 +120,35 @@ class Till:
         for call in filter(None, reversed(uncovered)):
             call.called_off()
 
+    def figures(self, flight: Flight, model: str, tokens: int, usage: Any, is_stated: bool) -> dict[str, Any]:
+        """Return what a try adds to the usage."""
+        price = self.prices.cost(model, usage)
+        return {
+            "calls": int(tokens > 0),
+            "tokens": tokens,
+            "output_tokens": usage[-1],
+            "early_tokens": tokens if flight.began_early else 0,
+            "unpriced_tokens": tokens if price is None else 0,
+            "estimated_tokens": 0 if is_stated else tokens,
+            "cost": price or 0.0,
+            "charged": self.prices.most(model, usage) if price is None else price,
+        }
+
+    def charge_lasting(self, is_leaving: bool = False) -> None:
+        """Charge the open tries that would die with this gateway. If it `is_leaving`, they need its grant no more."""
+        for flight, opened in list(self.opened.items()):
+            if not (flight.by_node and flight.started) or flight.name or flight.sent:
+                continue
+            if not opened.name:
+                self.opened[flight] = opened = opened._replace(name=uuid.uuid4().hex)
+                figures = self.figures(flight, opened.model, opened.likely, _split(opened.likely, opened.prompt), False)
+                names = {"script": opened.script, "model": opened.model, "try": opened.name, "is_whole": False}
+                self.named.append(figures | names)
+            if is_leaving:
+                self.account.close(opened.most, opened.is_guess)
+                self.opened[flight] = opened._replace(most=Amount())
+                self.account.open(Amount(), opened.is_guess)
+
     def _lines(self) -> tuple[dict[asyncio.Future[None], Amount], ...]:
         return self._needed, self._guesses
 
@@ -148,7 +191,9 @@ class Purse:
     def open(self, call: FlightOwner[Flight], flight: Flight) -> None:
         """Set aside the most that a try can cost."""
         if call.order:
-            opened = self._till.opened[flight] = _Opened(self._most(call), flight.guess, call.size.prompt)
+            size, likely = call.size, self._session.waste(flight.call.quota).tariff.likely(call.order)
+            opened = _Opened(self._most(call), flight.guess, size.prompt, self._script, size.model[:200], likely)
+            self._till.opened[flight] = opened
             self._till.account.open(opened.most, opened.is_guess)
 
     def close(self, flight: Flight) -> None:
@@ -159,31 +204,19 @@ class Purse:
             self._charge(flight, bool(flight.name))
 
     def _charge(self, flight: Flight, by_name: bool) -> None:
-        """Tokens of which the server has not stated the kind are a prompt, then output."""
         till, span = self._till, flight.span("")
         opened = till.opened.pop(flight, None)
-        if span.tokens or (by_name and opened):
-            prompt = min(span.tokens, opened.prompt if opened else 0)
-            usage = span.usage or (prompt, 0, 0, span.tokens - prompt)
+        name, is_whole = (opened.name, True) if opened and opened.name else (flight.name * by_name, flight.is_whole)
+        if span.tokens or (name and opened):
+            usage = span.usage or _split(span.tokens, opened.prompt if opened else 0)
             tokens = max(span.tokens, sum(usage))  # Some servers leave cached input out of their count.
-            price = till.prices.cost(span.model, usage)
-            cost = Amount(tokens, till.prices.most(span.model, usage) if price is None else price)
-            figures: dict[str, Any] = {
-                "calls": int(tokens > 0),
-                "tokens": tokens,
-                "output_tokens": usage[-1],
-                "early_tokens": tokens if flight.began_early else 0,
-                "unpriced_tokens": tokens if price is None else 0,
-                "estimated_tokens": 0 if flight.is_stated else tokens,
-                "cost": price or 0.0,
-                "charged": cost.money,
-            }
-            if by_name:
-                names = {"script": self._script, "model": span.model, "try": flight.name, "is_whole": flight.is_whole}
-                till.named.append(figures | names)
+            figures = till.figures(flight, span.model, tokens, usage, flight.is_stated)
+            if name:
+                names = {"script": self._script, "model": span.model, "try": name, "is_whole": is_whole}
+                till.named.append(figures | names | ({"is_last": True} if opened and opened.name else {}))
             else:
                 till.used[self._script, span.model].update(figures)
-            till.account.spend(cost)
+            till.account.spend(Amount(tokens, figures["charged"]))
             till.unseen_input = max(till.unseen_input, tokens - usage[-1])
         if opened:
             till.account.close(opened.most, opened.is_guess)
