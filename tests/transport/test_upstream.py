@@ -13,6 +13,7 @@ from transport.odd_server import CHUNKED, KEPT_OPEN, chunk, closed_port, reply
 from lookahead.core.messages import UNSENT, Pull, Request, Trust
 from lookahead.transport import framing, http1
 from lookahead.upstream.client import Upstream
+from lookahead.upstream.connections import SAFE_IDLE_SECONDS
 
 
 @pytest.fixture
@@ -268,3 +269,19 @@ async def test_a_gateway_that_is_paused_just_after_its_last_check_sends_nothing(
     leased.set()
     with suppress(TimeoutError):
         assert not await asyncio.wait_for(parts_of(upstream, get(server, "echo"), leaving=leased.clear), 30)
+
+
+@pytest.mark.parametrize("cause", ["script", "guess", "runner", "quota", "stall"])
+async def test_a_side_effect_avoids_a_connection_that_the_runtime_has_left_idle(upstream, server, cause):
+    request, pause = get(server, "plain", client="1"), SAFE_IDLE_SECONDS + 0.1
+    for one in request._replace(client="2"), request:  # The server is seen to take several connections.
+        await parts_of(upstream, one, True, run="a")
+    own = server.seen[-1][-1]
+    if cause == "guess":
+        await parts_of(upstream, request._replace(client=""), run="a", is_early=lambda: True)
+    if cause == "runner":
+        assert upstream.make_way("a", request)
+    await asyncio.sleep(pause * (cause != "stall"))
+    options = {"quota": {"waited": pause}, "stall": {"connected": lambda: asyncio.sleep(pause)}}.get(cause, {})
+    await parts_of(upstream, request, True, run="a", **options)
+    assert (server.seen[-1][-1] == own) == (cause == "script")

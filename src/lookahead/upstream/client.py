@@ -9,14 +9,13 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
 from lookahead.core.messages import Failure, Part, Pull, Request
 from lookahead.transport import framing, http1
-from lookahead.upstream.connections import Connection, Pool
+from lookahead.upstream.connections import SAFE_IDLE_SECONDS, Connection, Pool
 from lookahead.upstream.deadlines import Contact
 from lookahead.upstream.dialer import Dialer, Unreached
 from lookahead.upstream.pacing import Response, Streams
 
 _CHALLENGES = (401, 407)
 _BOUND_SCHEMES = ("ntlm ", "negotiate ")  # These sign in a connection rather than a request.
-_IDLE_SECONDS = 1.0  # A server that closes a new connection sooner would have done so under Python too.
 _GONE = Failure("ours", framing.TOO_LARGE.message)
 
 
@@ -41,6 +40,7 @@ class Upstream:
         *,
         effect: bool = False,
         run: Hashable = None,
+        waited: float = 0.0,
         is_early: Callable[[], bool] = lambda: False,
         progressed: Callable[[], None] = lambda: None,
         may_time_out: Callable[[], bool] = lambda: True,
@@ -54,7 +54,7 @@ class Upstream:
         A side effect goes on a connection of its own client's, and is never sent twice. A read is sent once more if a
         shared connection turns out to have been closed. `run` stands for the attempt, until it is `release`d.
         `progressed` is called while connecting or uploading gets on. `connected` is awaited before anything is written,
-        and `wanted` before each try. `leaving` is called last of all.
+        and `wanted` before each try. `leaving` is called last of all. The request has `waited` for a quota.
         """
         try:
             server, message = http1.prepare(request)
@@ -63,6 +63,8 @@ class Upstream:
             return
         owner = (run, request.client) if request.client and not is_early() else None
         signs_in = signs_in_connection(request)
+        if is_early() or waited > SAFE_IDLE_SECONDS:
+            self._pool.bypass(server, (run, request.client))
         connection = self._pool.take(server, owner, may_share=not (effect or signs_in), keep_alive=request.keep_alive)
         while True:
             is_reused = connection is not None
@@ -87,8 +89,10 @@ class Upstream:
                 if self.ready:
                     await self.ready()
                 leaving()
-                has_idled = is_reused or time.monotonic() - idle_since > _IDLE_SECONDS
-                if has_idled and not connection.is_open():  # It was closed as we waited, and nothing has been sent.
+                has_idled = time.monotonic() - idle_since > SAFE_IDLE_SECONDS
+                if has_idled and is_reused and not connection.has_signed_in:
+                    connection.close()
+                if (has_idled or is_reused) and not connection.is_open():  # Nothing has been sent on it.
                     connection = None
                     continue
                 response = Response(key, request, self._streams, is_early, progressed, may_time_out, batch_seconds)

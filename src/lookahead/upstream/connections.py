@@ -3,6 +3,9 @@
 A connection is *shared* by all runs for as long as it has carried only reads that say by themselves who is asking.
 Once it has carried a side effect or a sign-in, it is *owned* by one client of one run, as it would be under plain
 Python, and lasts as long as that client would have kept it.
+
+But if requests that Python would have sent on it go by another way, it stands idle because of us. A server or router
+may drop it then, and a side effect is not sent twice. So such a *bypassed* one is not used after a pause.
 """
 
 from __future__ import annotations
@@ -19,6 +22,7 @@ Owner = tuple[Hashable, str]  # An attempt at a run, and a client of its script.
 
 _CLOSE_SECONDS = 1.0
 _BLOCKING_SECONDS = 1.0  # For how long an idle connection may keep others from a server that takes one at a time.
+SAFE_IDLE_SECONDS = 1.0  # A server that closes a connection sooner would have done so under Python too.
 _SWEEP_SECONDS = 0.5
 _SLICE = 1 << 18
 _MOST_OWNED = 100  # Idle, for one client and server.
@@ -51,8 +55,10 @@ class Pool:
         for idle in owned, self._shared.get(server) if may_share else None:
             while idle:
                 connection = idle.pop()
-                if connection.is_open() and now < min(connection.idle_until, connection.idle_since + trusted):
-                    connection.is_idle = False
+                is_doubted = connection.is_bypassed and not connection.has_signed_in
+                until = connection.idle_since + (min(trusted, SAFE_IDLE_SECONDS) if is_doubted else trusted)
+                if connection.is_open() and now < min(connection.idle_until, until):
+                    connection.is_idle = connection.is_bypassed = False
                     return connection
                 connection.close()
         return None
@@ -80,6 +86,13 @@ class Pool:
                 for connection in idle:
                     connection.close()
 
+    def bypass(self, server: Server, owner: Owner) -> None:
+        """A request goes past this owner's idle connections, or is late for them. A guess may name no client."""
+        run, client = owner
+        for one in [owner] if owner in self._owned else [one for one in self._owned if one[0] == run and not client]:
+            for connection in self._owned[one].get(server, ()):
+                connection.is_bypassed = True
+
     def make_way(self, server: Server, owner: Owner) -> bool:
         """Close the idle connections that may keep a server from answering another node.
 
@@ -88,6 +101,7 @@ class Pool:
         port = self._ports.get(server[:2]) or Port()
         if any(connection.has_signed_in for connection in self._owned.get(owner, {}).get(server, ())):
             return False
+        self.bypass(server, owner)
         for connection in () if port.serves_many else list(port.open):
             if connection.is_idle:
                 connection.close()
@@ -135,7 +149,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, port: Port) -> None:
         self.port = port
         self.owner: Owner | None = None
-        self.is_idle = self.has_signed_in = False
+        self.is_idle = self.has_signed_in = self.is_bypassed = False
         self.idle_since = self.idle_until = 0.0
         self.early_since = float("inf")  # When a guess was sent on it, if nothing has been heard on it yet.
         self._response: Response | None = None
