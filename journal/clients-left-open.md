@@ -9,4 +9,4 @@
 | A tool cancels a POST and sends an equal one | Letting it go | A heartbeat looks just like a payment. `idempotent` says which it is. |
 | An aiohttp upload whose generator raised | Drawing the generator on replay, up to the size at which it had raised | It resumed such runs. But if the generator no longer raised, the settlement led to another park, whose cause was not found. |
 | A join under an advisory lock | Asking the catalog whether the other names are plain tables, and reading again | The read could wait on another session's lock in a run with no crash, to spare a park that can be settled. |
-| A job's closing call after Ctrl-C | Nothing built: offering a settlement when replay diverges at such a call | Any other divergence there would get the same offer, which repeats a side effect. |
+| A job's closing call after Ctrl-C | Nothing built: offering a settlement when replay diverges at such a call | Any other divergence there would get the same offer, which repeats a side effect. It was [built later](bugs/closing_call_of_job_cannot_be_settled.md), with a park that says so. |
