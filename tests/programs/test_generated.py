@@ -68,7 +68,9 @@ def test_a_killed_run_resumes_to_its_plain_replay(witnessed, seed):
 def test_the_programs_leave_room_for_lookahead(witnessed, seed):
     """Without this, the tests above would pass on a runtime that never starts a call early."""
     scripts = witnessed.scripts
-    outcome = scripts.ahead(scripts.write(program(seed)), env=witnessed.env("run"), run="run", together=2)
+    # A side effect on anything may follow the first call, and would hold the next one back.
+    source = "import witness\nwitness._ask.__lookahead_tool__.reads = ()\n" + program(seed)
+    outcome = scripts.ahead(scripts.write(source), env=witnessed.env("run"), run="run", together=2)
     assert overlap(scripts.calls(outcome)) > 1
 
 

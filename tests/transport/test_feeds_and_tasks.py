@@ -76,6 +76,8 @@ HELPED = """
     def watch(): urllib.request.urlopen(URL + "/await/hold/act"), crash()
     threading.Thread(target=watch).start()
     @tool(prefetch=True)
+    def with_own_loop(): return asyncio.run(asyncio.to_thread(post, "hold/act"))
+    @tool(prefetch=True)
     async def plan():
         {body}
         return helper
@@ -85,6 +87,7 @@ HELPED = """
     asyncio.run(main())
 """
 TASK = 'helper = asyncio.create_task(send("hold/act")); await asyncio.create_task(send("await/hold/act?tool"))'
+TO_THREAD = TASK.replace('send("hold/act")', 'asyncio.to_thread(post, "hold/act")')
 JOB = 'helper = concurrent.futures.ThreadPoolExecutor().submit(*copied()); post("await/hold/act?tool")'
 
 
@@ -144,11 +147,13 @@ def test_a_resume_parks_rather_than_lose_a_feeds_events(run, server, route, begi
     run(source, *MARKS, "--sequential", is_first=True)
     server.awaits("hung-up/job"), server.add("job/2"), server.add("job/end")
     outcome = run(source, *MARKS, "--sequential")
-    assert outcome.code == PARKED and "stream of events was cut off" in outcome.stderr, outcome.stdout
+    cut = "streamed answer" if begin.startswith("post") else "stream of events"
+    assert outcome.code == PARKED and f"{cut} was cut off" in outcome.stderr, outcome.stdout
 
 
 def test_a_stream_of_events_that_is_read_whole_is_asked_again(run, server):
     source = """
+        tool(writes="rows")(post)("save")
         feed = urllib.request.urlopen(URL + "/stream/a")
         start = feed.readline()
         crash(), print(start + feed.read())
@@ -201,7 +206,7 @@ def test_the_replay_of_a_task_sends_no_telemetry(run, server):
     assert server.events == ["collect", "step", "last", "collect"]
 
 
-@pytest.mark.parametrize("body", [TASK, JOB], ids=["task", "thread"])
+@pytest.mark.parametrize("body", [TASK, JOB, TO_THREAD], ids=["task", "thread", "to_thread"])
 def test_a_post_that_a_tool_leaves_to_a_helper_is_not_repeated(run, server, body):
     run(HELPED.format(body=body), *MARKS, "--sequential", is_first=True)
     server.holds = False
@@ -217,8 +222,14 @@ def test_a_post_that_a_tool_leaves_to_a_helper_is_not_repeated(run, server, body
         JOB + "; helper.result()",
         JOB + "; list(concurrent.futures.as_completed([helper]))",
         "await (helper := asyncio.gather(asyncio.to_thread(post, 'hold/act')))",
+        "import anyio; await (helper := asyncio.gather(anyio.to_thread.run_sync(post, 'hold/act')))",
+        "await (helper := asyncio.gather(asyncio.to_thread(with_own_loop)))",
+        pytest.param(
+            JOB + "; import queue; helper.add_done_callback((done := queue.Queue()).put); done.get()",
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queue does not say who fills it"),
+        ),
     ],
-    ids=["task", "result", "as_completed", "to_thread"],
+    ids=["task", "result", "as_completed", "to_thread", "anyio", "own loop", "queue"],
 )
 def test_a_post_that_a_tool_comes_to_wait_for_is_its_own(run, server, body):
     run(HELPED.format(body=body), *MARKS, "--sequential", is_first=True)

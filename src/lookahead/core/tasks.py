@@ -55,7 +55,8 @@ def is_next_in_turn(task: Any, tools_task: Any) -> bool:
 
 def _has_own_loop(task: Any, tools_tasks: list[Any]) -> bool:
     """Whether the tool is running this task's loop, and not the other way round."""
-    return not any(own and own.get_loop() is task.get_loop() for own in tools_tasks[:1])
+    is_pools = not hasattr(task, "get_loop")
+    return not any(own and (is_pools or own.get_loop() is task.get_loop()) for own in tools_tasks[:1])
 
 
 def _told_by(link: Any, asyncio: Any) -> list[Any]:

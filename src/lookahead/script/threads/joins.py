@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import sys
+from itertools import takewhile
 
+from lookahead.process.origin import is_users
 from lookahead.process.threads import get_ident
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Iterator
     from types import FrameType
+    from typing import Any
 
 # By function of the standard library: the variable that has the threads or futures for which it waits.
 _WAITS = {
@@ -22,9 +25,18 @@ _WAITS = {
 _WORKS = {("threading", "Thread._bootstrap_inner"): "self", ("concurrent.futures.thread", "_WorkItem.run"): "self"}
 
 
-def own_work() -> list[object]:
-    """This thread, and the future of the pool's job that it is doing."""
-    return _work_of(sys._getframe())
+def own_futures() -> list[object]:
+    """The futures that the pool which runs this thread holds for its job. The job's own frames are left out."""
+    asyncio: Any = sys.modules.get("asyncio")
+    frames = [sys._getframe()]
+    while outer := frames[-1].f_back:
+        frames.append(outer)
+    of_pool = [one for one in reversed(frames) if one.f_globals.get("__name__") != "threading"]
+    if not hasattr(asyncio, "Future") or is_users(of_pool[0].f_code.co_filename):
+        return []
+    of_pool = list(takewhile(lambda one: one.f_globals is of_pool[0].f_globals, of_pool))
+    held = [value for one in of_pool for value in one.f_locals.values() if issubclass(type(value), asyncio.Future)]
+    return [*held, *(job for job in _work_of(frames[0]) if hasattr(job, "_done_callbacks"))]
 
 
 def is_joined_by(thread: int) -> bool:
