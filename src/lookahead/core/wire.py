@@ -28,6 +28,7 @@ OLDEST_PROTOCOL = 3
 
 _TAG = b""
 _RECORDS: dict[str, Any] = {}
+_PLAIN: dict[type, Any] = {float: float.__float__, int: int.__int__, str: str.__str__, bytes: bytes.__bytes__}
 MAX_MESSAGE = 128 << 20
 
 
@@ -55,6 +56,9 @@ def _flatten(value: Any) -> object:
         return list(value)
     if _RECORDS.get(type(value).__name__) is type(value):
         return {_TAG: [type(value).__name__, *value]}
+    for kind, plain in _PLAIN.items():  # Such as a timeout from numpy, or an `HTTPMethod`.
+        if type(value) is not kind and issubclass(type(value), kind):
+            return plain(value)
     raise TypeError(f"cannot pack a {type(value).__name__}")
 
 

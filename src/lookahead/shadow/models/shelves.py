@@ -37,9 +37,11 @@ def model_shelve(shelve: Any) -> None:
         shelf.path = os.path.abspath(path)
         with contextlib.suppress(*dbm.error, Blocked):
             shelf.dict = {} if flag == "n" else dbm.open(path, "r")  # noqa: SIM115
-            if connection := getattr(shelf.dict, "_cx", None):  # From Python 3.13, it is SQLite.
-                with contextlib.suppress(connection.Error):
-                    databases.load_file(connection, shelf.path)
+            if hasattr(shelf.dict, "_cx"):  # From Python 3.13 it is SQLite, with a log that the sandbox cannot make.
+                import sqlite3
+
+                shelf.dict._cx = sqlite3.connect(":memory:")
+                databases.load_file(shelf.dict._cx, shelf.path)
 
     def keys(shelf: Any) -> Iterator[str]:
         return iter({**dict.fromkeys(key.decode() for key in shelf.dict.keys()), **_stored(shelf)})  # noqa: SIM118
