@@ -93,6 +93,9 @@ LAST_ITEM = Fact("last item")  # The strand of an item that a clean-up has put o
 # The number of a step that ended after a stop, and whether its outcome is void. No settlement takes this back.
 # The step of a process ends as that starts, so a negative number stands for its exit alone.
 CUT_SHORT = Fact("cut short@")
+# Of a step's stream, an input or a wait: whether its end was a stop's doing. No settlement takes this back.
+BROKEN_OFF = Family("broken off@ ")
+MET_AT_STOP = Fact("met at stop@")  # Such a subject, the strand that waited, and the place of the input that follows.
 DIED = Fact("died of Ctrl-C")  # No value.
 EXITED = Fact("exited")  # The exit code and the number of steps with which the script came to its destructors.
 

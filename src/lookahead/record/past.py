@@ -7,7 +7,7 @@ from collections import deque
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import Ledger
 from lookahead.core.tuples import NamedTuple
-from lookahead.record import events, facts, notes, trail
+from lookahead.record import events, facts, met_waits, notes, trail
 from lookahead.record.doubts import OpenDoubts
 from lookahead.record.older import Lacks
 from lookahead.record.trail import End, Input, Settled, Step
@@ -105,7 +105,7 @@ class Past:
         self._unread: Any = ()  # The steps of those that the next side effect cannot have come from.
         self.doubts = OpenDoubts()
         others = (entry for entry in map(trail.decode, entries) if not self.doubts.take(entry))
-        for entry in self._corrected(self._without_last_steps(others)):
+        for entry in self._corrected(met_waits.without_those_of_stops(self._without_last_steps(others))):
             _TAKERS[type(entry)](self, entry)
             self._follow_consequences(entry)
         self._end_attempt()

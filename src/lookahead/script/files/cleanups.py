@@ -21,12 +21,12 @@ from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterable
 
     from lookahead.script.files.contents import Contents
     from lookahead.script.files.recorder import Recorder
 
-ABSENT, APPENDED, COPIED, RENAMED, COMMITTED = range(5)
+ABSENT, APPENDED, COPIED, RENAMED, COMMITTED, SPARED = range(6)
 """The ways to take a change back. A copy that is None stands for a change that cannot be taken back."""
 
 FAILING, SIGNALLED, INTERRUPTED = 1, 2, 3
@@ -50,6 +50,7 @@ class CleanUp:
         self._in_threads: set[tuple[int, str]] = set()  # The exceptions under which other threads made changes.
         self._after: dict[str, tuple[int, ...] | None] = {}  # How each path was left. None while it is being changed.
         self._replaced: set[str] = set()  # The files that a resume would remove, or put back whole.
+        self._removed: dict[int, tuple[str, tuple[int, ...]]] = {}  # By inode: the path, and the copy's stamp.
         self._databases: dict[str, object] = {}  # By path: what told of others' commits when it was copied.
         self._committed: dict[str, bytes | None] = {}  # By path: its rows after the last commit.
         self.appended: dict[str, int] = {}  # By path: the size that it has if nobody else has added to it.
@@ -131,6 +132,28 @@ class CleanUp:
             self._recorder.add(
                 notes.UNDO, COPIED, path, found.st_mode, found.st_mtime_ns, detail, *raw.stamp(found)[:2]
             )
+            if removes:
+                self._removed[found.st_ino] = path, raw.stamp(found)
+
+    def spare(self, paths: Iterable[str]) -> None:
+        """The script has failed with these temporary files open. Their destructors run after the record has ended."""
+        for path in paths:
+            if (found := raw.status(path, follow=False)) and stat.S_ISREG(found.st_mode):
+                if not self.is_under_way():
+                    self._note(FAILING)
+                copy = None
+                with suppress(OSError):
+                    copy = self._contents.blob(path)
+                self._recorder.add(
+                    notes.UNDO, SPARED, path, found.st_mode, found.st_mtime_ns, copy, *raw.stamp(found)[:2]
+                )
+
+    def before_close(self, fd: int, name: str) -> None:
+        """Another thread may have written on to a file that the clean-up has removed. Its copy lacks that."""
+        if self._removed and not self._is_main() and (now := raw.stamp(raw.status(fd))):
+            path, copied = self._removed.get(now[0], ("", now))
+            if now != copied and name in ("", path):  # Else a new file has been given its inode.
+                self._give_up(path)
 
     def count_append(self, path: str, size: int) -> None:
         """What other threads append is no part of the clean-up, and must not be taken back with it."""
@@ -205,6 +228,7 @@ class CleanUp:
         if not why:
             self._after.clear()
             self._replaced.clear()
+            self._removed.clear()
             self.appended.clear()
             self._databases.clear()
             self._committed.clear()

@@ -16,6 +16,7 @@ from lookahead.script.files.cleanups import (
     COPIED,
     INTERRUPTED,
     RENAMED,
+    SPARED,
     digest_of_rows,
     state,
 )
@@ -48,6 +49,10 @@ class Undo:
             how, path = step.how, step.path
             if self._is_interrupted and first[path] == ABSENT and not os.path.lexists(path):
                 continue  # It was not there before either.
+            if how == SPARED:
+                if os.path.lexists(path) or (step.detail and sealed.size(step.detail) == step.size):
+                    continue
+                return str(path)
             if how in (COPIED, COMMITTED) and step.detail is None:
                 return str(path)
             now = digest_of_rows(path) if how == COMMITTED else state(path)
@@ -80,7 +85,7 @@ class Undo:
                     from lookahead.script.files.databases import images
 
                     images.load(path, b"".join(sealed.read(detail)))
-                elif how == COPIED:
+                elif how == COPIED or (how == SPARED and not os.path.lexists(path)):
                     _bring_back(path, step.mode, time, detail)
                     inodes[path] = step.inode
         found = [(path, old, sum(raw.stamp(raw.status(path))[:1])) for path, old in inodes.items()]

@@ -17,6 +17,7 @@ from contextlib import suppress
 
 from lookahead.core.errors import Blocked
 from lookahead.process import origin
+from lookahead.record import facts
 from lookahead.script.ordering import receiving
 from lookahead.script.ordering.brief_waits import note_means_to_wait
 from lookahead.script.patches import replace, wrap
@@ -95,6 +96,8 @@ class Stdin:
             data = b"".join(iter(lambda: self._read_on(1 << 20), b"")) if size < 0 else self._read_on(size)
             ready, is_all = _ready() if data and size >= 0 else (0, True)
             follows_on, self._follows_on = self._follows_on, False
+            if is_all and _kind() in (stat.S_IFIFO, stat.S_IFSOCK):
+                self._steps.stop.loses_source(f"stdin {_inode()}")
             return data, ready + len(self._ahead) or (0 if is_all else UNKNOWN), _inode(), follows_on
 
         saved = self._through_record("stdin", produce)
@@ -106,7 +109,13 @@ class Stdin:
             _, self._left, self._inode, follows_on = saved
             self._passed += [[]] if follows_on else []
             self._pass(saved[0])
-            self._compare(saved[0], is_last=size < 0 or not saved[0])
+            is_last = size < 0 or not saved[0]
+            was_broken_off = self._steps.facts.last(facts.BROKEN_OFF.of(f"stdin {self._inode}"))
+            self._compare(saved[0], is_last and not was_broken_off)
+            if was_broken_off:
+                self._left = max(self._left, 1)  # No other input follows on from this one, nor does an empty one.
+                if is_last:
+                    return bytes(saved[0]) + self.read(size)
         return bytes(saved[0])
 
     def _read_descriptor(self, plain: Callable[[int, int], bytes], fd: int, size: int, /) -> bytes:

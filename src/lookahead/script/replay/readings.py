@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+from time import time_ns
+
 from lookahead.process import forks
 from lookahead.process.threads import get_ident
+from lookahead.record import facts
 from lookahead.record.past import is_passing_time
 from lookahead.record.trail import Input, Observed
 
@@ -15,6 +18,7 @@ if TYPE_CHECKING:
     from lookahead.script.journal import Journal
     from lookahead.script.replay.position import Position, Scope
     from lookahead.script.replay.quick import QuickTools
+    from lookahead.script.replay.stop import Stop
 
     T = TypeVar("T")
 
@@ -58,6 +62,15 @@ class Readings:
         # A reading may go into an open file at once, and no note would tell of that until the next step.
         if kind == "stdin" or (kind.startswith("clock.") and self.has_open_files()):
             self._journal.flush()
+
+    def wait_was_met(self, kind: str, stop: Stop) -> None:
+        """Call before that outcome of a timed wait is saved. On another thread, a stop's clean-up may have met it."""
+        position, scope = self._position, self._scope.get()
+        is_workers = not (position.detached or scope.is_unrecorded) and get_ident() != position.main_thread
+        if is_workers and stop.may_have_begun():
+            strand = position.strands.current().name
+            stop.may_have_ended(subject := f"wait {strand} {time_ns()}")
+            self._journal.add(facts.MET_AT_STOP.entry((subject, strand, scope.number, *self._place(scope, kind))))
 
     def keeper(self, kind: str) -> Callable[[object], None]:
         """Return a function that saves inputs at this thread's present position, whichever thread calls it later."""

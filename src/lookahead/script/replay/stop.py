@@ -7,6 +7,7 @@ so such an outcome is not history:
 * A command or a tool that was under way, and any step that fails, counts as cut short, whatever it gave.
   But a command's success stands if the signal would have killed it, and the handler has only returned.
 * Any other outcome of another thread stands, but if the clean-up had begun, a doubt parks the resume.
+* A stream or an input that ends early, and a thread's timed wait that is met, have not ended: see `broken_off`.
 
 If the script goes on with its work, the signal was no stop, and these are taken back.
 """
@@ -17,6 +18,7 @@ from lookahead.process.errors import chain, handled_by
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record import facts
 from lookahead.record.trail import TOOL
+from lookahead.script.replay.broken_off import BrokenOff
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -49,6 +51,7 @@ class Stop:
         self._cut_if_fatal: dict[Error, list[int]] = {}
         self._doubt_if_fatal: dict[Error, Step] = {}
         self._fatal: list[Error] = []
+        self._broken_off = BrokenOff(journal)
 
     def hear(self, has_raised: bool, last_step: int, kills_commands: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself.
@@ -67,6 +70,7 @@ class Stop:
     def goes_on(self) -> None:
         """The script makes an ordinary step after a signal."""
         with self._journal.lock:
+            self._broken_off.goes_on(has_caught=self._is_unwinding)
             if self._is_unwinding:  # It has caught the exception. A handler that only returned may yet end it.
                 self._last_step = 0
             self.is_under_way = self._is_unwinding = False
@@ -107,12 +111,39 @@ class Stop:
         elif error and self.is_cleaning_up:
             self._doubt_if_fatal[error] = step
 
+    def may_have_ended(self, subject: object) -> None:
+        """Call before the end of this subject of `facts.BROKEN_OFF` is saved."""
+        if not self.can_be_resumed:
+            return
+        with self._journal.lock:
+            if self._fatal:
+                self._broken_off.note([subject], True)
+            elif self.is_under_way:
+                self._broken_off.at_signal(subject)
+            elif error := self._mains_error():
+                self._broken_off.at_error(subject, error)
+
+    def hangs_up(self, step: int) -> None:
+        """The same, where the script has left a step's stream before its end."""
+        self.may_have_ended(step)
+        if self.can_be_resumed:
+            with self._journal.lock:
+                self._broken_off.after_step(step, self._count())
+
+    def loses_source(self, subject: object) -> None:
+        """The same, for an input whose writer has gone. The signal may have killed that, however long ago it came."""
+        if self.can_be_resumed and self._position.has_had_signal:
+            with self._journal.lock:
+                self._broken_off.at_signal(subject)
+
     def dies_of(self, error: BaseException) -> None:
         """This exception has left the script. Its other threads may still be at work."""
         self._fatal = list(chain(error))
 
     def finish(self, code: int) -> None:
         """The script and its threads have ended. One that has succeeded has no resume, so all its outcomes stand."""
+        with self._journal.lock:
+            self._broken_off.finish(code, self._fatal, self._count())
         for number in () if code else self._ever_cut:
             self._journal.add(facts.CUT_SHORT.entry((number, False)))
         for error in self._fatal:

@@ -88,6 +88,8 @@ def _timed(steps: Steps, condition: Any, wait: Callable[[float], Any], timeout: 
     finally:
         asleep.discard(name)
     if not isinstance(was_met, bool):
+        if outcome:
+            steps.readings.wait_was_met("notified", steps.stop)
         steps.readings.note("notified", was_met := bool(outcome))
     if _is_own(sys._getframe()):
         _take_again(steps, condition)

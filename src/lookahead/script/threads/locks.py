@@ -53,6 +53,8 @@ def take(acquire: Callable[..., bool], blocking: Any = True, timeout: Any = -1, 
     finally:
         order.leave(wait)
     if is_tried:
+        if is_taken:
+            steps.readings.wait_was_met("taken", steps.stop)
         steps.readings.note("taken", is_taken)
     order.note_lock(wait, scope.replaying) if is_taken else woke(steps, is_new=True)
     return is_taken
