@@ -14,3 +14,12 @@ Judging each step by its exit code or its signal was the earlier design. It miss
 Before the rule, the 200 scripts of `benchmarks/resume` gave 153 right, 39 parked, 8 bad tests and none wrong, locally. With it, the same 39 park, and none is wrong.
 
 From reading, it does not judge HTTP requests, and records of 86da5a3f have no such marks, so they resume as before.
+
+## Ends that are no failures
+
+A stop also ends things without failing a step. It closes a command's pipe, cancels a gRPC stream, kills the writer of standard input, or
+meets a thread's timed wait. `script/replay/broken_off.py` notes each such end as void, under the same conditions as above. Replay then
+parks at the command or stream, reads on from the input, and waits anew.
+
+Judging a command by its exit would miss one that exits with 0, or had ended with output still in its pipe. So the hang-up is judged.
+A generator is closed before any handler has the exception, so a hang-up with no step between it and a fatal exception is void too.
