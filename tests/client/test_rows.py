@@ -73,6 +73,9 @@ def test_a_table_is_split_as_its_rows_show(tmp_path, name, text, arg, values):
         ("Our cities\n\ncity\nOslo\n", "seems to be a title"),
         ("city,days\nOslo,1\nLima,2\nTotal,3\n", "row 3 .* a row of totals"),
         ("city;cost\nOslo;1.000,50 kr\nLima;2,25 kr\nSum;1.002,75 kr\n", "row 3 .* a row of totals"),
+        ('Our cities\n""\ncity\nOslo\n', "seems to be a title"),
+        ("city,days,cost,note\nOslo,1,5,a\nLima,2,5,b\nRome,4,6,c\nYhteensä,7,16,\n", "row 4 .* a row of totals"),
+        ("city,days,cost\n,-,$\nOslo,1,5\nLima,2,6\n", "row 1 .* a row of units"),
         ("city,distance\n,(km)\nOslo,1\n", "row 1 .* a row of units"),
         ("\ufeffcity,days\nOslo,1\n\ufeffcity,days\nLima,2\n", "row 2 .* names again"),
         ('id\ttext\n1\t"I left.\n2\tI came back."\n', "may enclose a field of several lines"),
@@ -89,6 +92,14 @@ def test_a_table_that_could_be_misread_is_refused(tmp_path, text, message):
 def test_a_firm_named_total_is_data(tmp_path, cells):
     text = "firm,mark\nEni,{}\nBP,{}\nTotal,{}\n".format(*cells.split())
     assert filled(tmp_path, "r.csv", text, "{firm}") == [["Eni"], ["BP"], ["Total"]]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [",NA,\nLima,2,b\nRome,3,c\nBonn,4,d", "Oslo,n/a,\nLima,2,b\nRome,3,c\nBonn,4,d", "A,1,a\nB,1,b\nC,1,c\nD,3,"],
+)
+def test_a_gap_or_a_sum_alone_leaves_a_row_data(tmp_path, text):
+    assert len(filled(tmp_path, "r.csv", f"city,days,note\n{text}", "{city}")) == 4
 
 
 def test_joined_files_give_the_rows_of_each(tmp_path):

@@ -93,7 +93,7 @@ def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...]
         sample, names = list(itertools.islice(source, MAX_ROWS + 2)), _names_in(template)
         lines = _Lines(itertools.chain(sample, source))
         reading = tables.choose(sample, name, is_tsv, any(names))
-        rows = _csv_rows(lines, reading, names, reading.below_first(sample))
+        rows = _csv_rows(lines, reading, names, sample)
     else:
         rows = _json_rows(lines) if form == "jsonl" else _plain_rows(lines)
     try:
@@ -176,20 +176,20 @@ def _unquoted(text: str) -> str:
 
 
 def _csv_rows(
-    lines: Iterable[str], reading: tables.Reading, names: Collection[str], below_first: tables.Rows
+    lines: Iterable[str], reading: tables.Reading, names: Collection[str], sample: list[str]
 ) -> Iterator[_Row]:
     """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column.
 
-    `names` are those in the arguments' placeholders.
+    `names` are those in the arguments' placeholders. `sample` has the same lines, to look ahead in.
     """
-    records = reading.records(lines)
+    records, below_first, count = reading.records(lines), reading.below_first(sample), reading.count(sample)
     try:
         header = [name.strip() for name in next(records, [])]
         if twice := [name for name in header if name and header.count(name) > 1]:
             raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")
         above: list[list[str]] = []
         for cells in records:
-            if kind := tables.what_else(cells, header, above, below_first):
+            if kind := tables.what_else(cells, header, above, below_first, len(above) + 2 == count):
                 raise _Bad(f"seems to be {kind}: remove it, or if it is data, convert the file to JSON Lines")
             above.append(cells)
             # The first column may have no name, as pandas writes its index.

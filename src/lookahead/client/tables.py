@@ -19,6 +19,7 @@ _HINT = re.compile(r'sep=([^"\r\n])\s*')  # A first line for Excel.
 _TOTAL = re.compile(r"(?i)(grand |sub-?)?(totals?|sum|summe|gesamt|totale|totaal|合計|合计):?")
 _AMOUNT = re.compile(r"-?[$€£¥₹]? ?-?\d[\d.,' \xa0]*(?: \D{1,3}|[$€£¥₹%])?")
 _UNIT = re.compile(r"\([^\d()][^()]{0,11}\)|\[[^\d\"'\[\]][^\[\]]{0,11}\]")
+_FEW_ROWS = 8  # Below fewer than these, one sum may be chance.
 _NO_DELIMITER = "\0"  # No line has it.
 
 Rows = Sequence[Sequence[str]]
@@ -92,7 +93,7 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
     return chosen
 
 
-def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_first: Rows) -> str:
+def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_first: Rows, is_last: bool) -> str:
     """What a record is if it is not data, given the rows above it, and some of those below the first."""
     cells = [cell.strip() for cell in cells]
     if len(header) < 2 or len(cells) != len(header):
@@ -101,20 +102,26 @@ def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_fi
         return "the columns' names again"
     if not above and (all(map(_UNIT.fullmatch, filter(None, cells))) or _heads_amounts(cells, below_first)):
         return "a row of units"
-    if above and (_TOTAL.fullmatch(next(filter(None, cells))) or _has_only_label_and_amounts(cells, above)):
+    is_labelled = bool(_TOTAL.fullmatch(next(filter(None, cells))))
+    if above and (is_labelled or (is_last and _has_only_label_and_amounts(cells, above))):
         columns = zip(cells, zip(*above, strict=True), strict=True)
-        if any(_adds_up(cell, column, point) for cell, column in columns for point in ".,"):
+        sums = sum(any(_adds_up(cell, column, point) for point in ".,") for cell, column in columns)
+        if sums > (not is_labelled and len(above) < _FEW_ROWS):
             return "a row of totals"
     return ""
 
 
 def _heads_amounts(cells: Sequence[str], below: Rows) -> bool:
-    """Whether a record has text only above columns of amounts, and nothing above one that is otherwise full."""
+    """Whether a record has several texts, all above columns of amounts, and a gap above one that is otherwise full."""
     if len(below) < 2 or any(len(row) != len(cells) for row in below) or re.search(r"\d", "".join(cells)):
         return False
     columns = [(cell, [row[place].strip() for row in below]) for place, cell in enumerate(cells)]
     has_gap = any(not cell and all(column) for cell, column in columns)
-    return has_gap and all(all(map(_AMOUNT.fullmatch, column)) for cell, column in columns if cell)
+    return (
+        has_gap
+        and len({*cells} - {""}) > 1
+        and all(all(map(_AMOUNT.fullmatch, column)) for cell, column in columns if cell)
+    )
 
 
 def _has_only_label_and_amounts(cells: Sequence[str], above: Rows) -> bool:

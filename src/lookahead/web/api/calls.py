@@ -11,7 +11,6 @@ import tempfile
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from hashlib import sha256
 from pathlib import Path
 from subprocess import PIPE
 from typing import Any, NamedTuple, TypeVar
@@ -31,7 +30,6 @@ from lookahead.web.api.submitter import Upload
 _T = TypeVar("_T")
 _THREADS, _PROCESSES = 64, 4
 _SUBMITTER = "-P", "-c", "from lookahead.web.api.submitter import main; main()"
-_MOST_UNANSWERED = 10_000
 _UPLOAD = "lookahead-upload-"
 
 
@@ -43,7 +41,6 @@ class Service:
         self._authority = tls.authority(config) if config.tls else ""
         self._threads, self._processes = asyncio.Semaphore(_THREADS), Places(_PROCESSES)
         self._batch_retries = Places(_PROCESSES)  # They can take long, and must not keep submits waiting.
-        self._unanswered: dict[str, bytes] = {}  # Names, each with the hash of its request.
         self._uploads = os.path.join(gateway.data, "uploads")
         disk.clear_leftovers(Path(self._uploads), _UPLOAD)  # What a killed gateway has left there is not encrypted.
 
@@ -69,23 +66,7 @@ class Service:
         return await asyncio.shield(ended)
 
     async def ship(self, upload: Upload, team: str, token: str | None) -> Any:
-        """Have a `submitter` process carry out a request that has code, and return its answer.
-
-        One that may have taken effect without saying so leaves its name to the next equal one, which may be its repeat.
-        """
-        key = await asyncio.to_thread(lambda: sha256(pickle.dumps((team, upload))).digest())
-        left = next((name for name, its_key in self._unanswered.items() if its_key == key), None)
-        self._unanswered.pop(name := left or os.urandom(6).hex(), None)
-        try:
-            return await self._carry_out(upload._replace(name=name), team, token)
-        except BaseException as error:
-            if not isinstance(error, Rejection) or error.status == 429 or error.status >= 500:
-                self._unanswered[name] = key
-                if len(self._unanswered) > _MOST_UNANSWERED:
-                    del self._unanswered[next(iter(self._unanswered))]
-            raise
-
-    async def _carry_out(self, upload: Upload, team: str, token: str | None) -> Any:
+        """Have a `submitter` process carry out a request that has code, and return its answer."""
         places = self._batch_retries if upload.shape is BatchRetry else self._processes
         async with places.taken_by(team):
             os.makedirs(self._uploads, exist_ok=True)

@@ -30,7 +30,7 @@ _FOLDER, _ROWS = "folder", "rows"
 
 
 class Upload(NamedTuple):
-    """A request as it came. `files`, `archive` and `each` are the parts of a form."""
+    """A request as it came. The last three fields are the parts of a form."""
 
     shape: type[shapes.Code]
     subject: str  # The run or batch that its path names, if any.
@@ -38,7 +38,6 @@ class Upload(NamedTuple):
     files: dict[str, bytes]
     archive: bytes = b""
     each: tuple[str, bytes] | None = None  # The name and content of a file of rows.
-    name: str = ""  # For a new run or batch that it does not name.
 
 
 def _options(asked: shapes.Submission) -> dict[str, Any]:
@@ -50,8 +49,7 @@ def _options(asked: shapes.Submission) -> dict[str, Any]:
 
 def _submit_run(client: Client, asked: shapes.NewRun, upload: Upload) -> object:
     shipment = client.pack(_script(asked, upload), asked.args, asked.project)
-    run = upload.name if asked.id is None else asked.id
-    return describe(client.show(client.submit(shipment, run_id=run, **_options(asked))))
+    return describe(client.show(client.submit(shipment, run_id=asked.id, **_options(asked))))
 
 
 def _submit_batch(client: Client, asked: shapes.NewBatch, upload: Upload) -> object:
@@ -67,7 +65,7 @@ def _submit_batch(client: Client, asked: shapes.NewBatch, upload: Upload) -> obj
         script,
         project=asked.project,
         each=each,
-        name=f"batch-{upload.name}" if asked.name is None else asked.name,
+        name=asked.name,
         format=asked.format,
         max_live=asked.max_live,
         max_failures=asked.max_failures,
