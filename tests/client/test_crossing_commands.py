@@ -150,6 +150,16 @@ def test_a_batch_whose_row_passed_a_limit_is_deleted_only_by_force(place):
     place.client.delete_batch(place.name, force=True)
 
 
+def test_a_repeat_with_a_higher_limit_lets_a_row_go_on(place):
+    work = "send('pay', b'1'); data = b'x' * (200 << 20); send('held/look'); print('done')"
+    place.submit(work, memory_limit=150 << 20 if place.cluster else "150M")
+    assert place.client.wait_batch(place.name).counts == {"errored": 1}
+    place.go.set()
+    place.submit(work, memory_limit=2 << 30 if place.cluster else "2G")
+    place.end()
+    assert [row.stdout for row in place.client.results(place.name)] == [b"done\n"] and place.seen["/pay/a"] == 1
+
+
 def test_no_retry_passes_over_what_a_run_did_after_its_first_retry(place):
     client, run, work = place.client, place.first, "send('held/look'); send('pay', b'1')"
     place.submit(work + "; sys.exit(1)")

@@ -99,3 +99,21 @@ async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(s
         await until(lambda: to_script)
     assert failures == [failure] and type(to_script[0]) is Arrived and to_script[0].part.head.status == 200
     await hub.close()
+
+
+async def test_the_gateway_sends_a_request_that_its_server_forbids_the_runner(server):
+    (request, heard), to_script, store = server, [], MemoryStore()
+    store.epochs["run"] = 1
+    line = Sender("disk", "boot").open_line(lambda news: session.courier.hear(news))
+    session = Session(hub := Hub(store, {}), "run", 1, to_script.append)
+    session.courier = Courier(line.name, lambda order: type(order) is Send and line.start(order, request, Leeway(0)))
+    await session.open(fresh=True)
+    call = Call("get", None, "script.py:1")
+    session.receive(Need("key", call, request, safe_places=(place_of(call, request),)))
+    (await heard.get()).write(answer(0).replace(b"200 OK", b"403 Forbidden"))
+    await until(lambda: to_script or heard.qsize())
+    assert not to_script
+    (await heard.get()).write(answer(1))
+    await until(lambda: to_script)
+    assert to_script[0].part.head.status == 200
+    await hub.close()

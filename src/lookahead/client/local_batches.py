@@ -14,6 +14,7 @@ from contextlib import closing, contextmanager, suppress
 from lookahead.client.local import Local
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.errors import UsageError
+from lookahead.core.limits import PASSED, is_raised
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, Settings, absolute, run_folder, state_folder
 from lookahead.record import bequest
@@ -33,6 +34,14 @@ def present_outcome(run: str) -> str:
         return endings.outcome_of(Local().run(run))
     except UnknownRun:
         return "interrupted" if os.path.exists(run_folder(run)) else "deleted"
+
+
+def passed_limit(run: str) -> str:
+    """The limit that has ended a run: time, memory or none."""
+    with suppress(UnknownRun):
+        if ending := Local().run(run).ending:
+            return str(ending.notes.get(PASSED, ""))
+    return ""
 
 
 @contextmanager
@@ -78,6 +87,13 @@ class LocalBatches:
                 raise batches.differs(plan.name)
             limits = plan.max_live or before.max_live, plan.max_failures or before.max_failures
             file.replace_plan(before._replace(settings=plan.settings, max_live=limits[0], max_failures=limits[1]))
+            raised = {
+                "time": is_raised(settings.time_limit, before.settings.time_limit),
+                "memory": is_raised(settings.memory_limit, before.settings.memory_limit),
+            }
+            for row in file.rows(("errored",)) if any(raised.values()) else ():
+                if raised.get(passed_limit(row.run)):
+                    file.let_go_on(row.number)
 
     def start(self, name: str, is_tied: bool = False) -> subprocess.Popen[bytes] | None:
         """Start the batch's driver with this process's environment, unless it has one.

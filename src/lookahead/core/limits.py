@@ -25,6 +25,11 @@ def size(written: object, name: str) -> int:
     return count
 
 
+def is_raised(now: float | None, was: float | None) -> bool:
+    """None is no limit."""
+    return was is not None and (now is None or now > was)
+
+
 def verdict(cause: str, time_limit: float | None, memory_limit: int | None) -> tuple[int, str]:
     """The exit code and the reason. `cause` is time or memory."""
     if cause == "time":

@@ -19,7 +19,7 @@ from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO
 
-from lookahead.client.local_batches import present_outcome
+from lookahead.client.local_batches import passed_limit, present_outcome
 from lookahead.client.strays import kill_family
 from lookahead.core import vault, wire
 from lookahead.core.job import CANNOT_INSTALL
@@ -109,8 +109,12 @@ class Driver:
             if self._is_halting:
                 return
             await asyncio.sleep(_LOOK_SECONDS)  # An operator has resumed it.
-        if outcome in ("interrupted", "cancelled") and not self._is_halting:
-            settings = self._plan.settings._replace(run_id=row.run, in_batch=True)
+        is_past_limit = outcome == "errored" and bool(await asyncio.to_thread(passed_limit, row.run))
+        if (is_past_limit or outcome in ("interrupted", "cancelled")) and not self._is_halting:
+            now = self._batch.read_plan().settings  # A repeat may have raised its limits.
+            settings = self._plan.settings._replace(
+                run_id=row.run, in_batch=True, time_limit=now.time_limit, memory_limit=now.memory_limit
+            )
             complaint = await self._attempt(settings, row.input.fill(self._plan.args))
             outcome = await asyncio.to_thread(present_outcome, row.run)
         if complaint and not self._is_halting:

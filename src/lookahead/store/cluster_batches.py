@@ -20,12 +20,13 @@ import psycopg
 
 from lookahead.core.api import Conflict, NoBundle, Refused
 from lookahead.core.job import Job
+from lookahead.core.limits import PASSED, is_raised
 from lookahead.store import batches, endings, spares
 from lookahead.store.base import Run
 from lookahead.store.batches import BatchStatus, Input
 from lookahead.store.postgres import RUN_COLUMNS, PostgresStore, run_of
 from lookahead.store.primary import Lane
-from lookahead.store.queue import Queue, essence
+from lookahead.store.queue import Queue, allows_more, essence
 from lookahead.store.rollback import PASSED_LIMIT
 from lookahead.store.teams import is_of
 
@@ -53,6 +54,11 @@ _FINISH = f"""
     UPDATE batches SET state = 'finished', ended = now()
     WHERE {_OWN} AND turn = %(turn)s AND state = 'running'
         AND NOT {_ANY.format("'waiting', 'queued', 'running', 'ended'")}
+"""
+_PAST_LIMITS = f"""
+    SELECT own.* FROM batch_rows r, LATERAL (
+        SELECT job, {RUN_COLUMNS} FROM runs WHERE id = r.run AND state = 'finished' AND {PASSED_LIMIT} OFFSET 0
+    ) own WHERE r.batch = %(name)s AND r.state IN ('ended', 'errored')
 """
 _OLD = "now() - make_interval(secs => %(seconds)s)"
 _EXPIRE_RUNS = f"""
@@ -109,6 +115,14 @@ def _plan_name(batch: str) -> str:
     return f"\0batch {batch}"
 
 
+def _raised(job: Job, asked: Job) -> Job:
+    """Return a job with those limits of another that are higher."""
+    return job._replace(
+        time_limit=(asked if is_raised(asked.time_limit, job.time_limit) else job).time_limit,
+        memory_limit=(asked if is_raised(asked.memory_limit, job.memory_limit) else job).memory_limit,
+    )
+
+
 def _named(batch: BatchStatus | Going) -> dict[str, Any]:
     return {"name": batch.name, "ticket": batch.ticket, "turn": batch.turn}
 
@@ -154,7 +168,10 @@ class ClusterBatches:
         if state == "deleting":
             raise Conflict(f"batch {name} is partly deleted: finish that with `lookahead delete --batch`")
         before = self._open_plan(name, stored)
-        if before is None or (essence(before.job), before.digest) != (essence(plan.job), plan.digest):
+        if before is None or (essence(_raised(before.job, plan.job)), before.digest) != (
+            essence(plan.job),
+            plan.digest,
+        ):
             raise batches.differs(name)
         if ticket != values["ticket"]:
             if self.check_repeat:
@@ -164,7 +181,23 @@ class ClusterBatches:
                 f"max_failures = coalesce(%(most)s, max_failures) WHERE {_OWN}",
                 values | {"ticket": ticket},
             )
+            await self._raise_limits(values | {"ticket": ticket, "stored": stored}, before, plan.job)
         return ticket, loaded
+
+    async def _raise_limits(self, values: dict[str, Any], plan: Plan, asked: Job) -> None:
+        """Give a batch the limits of a repeat, and let the rows that had passed lower ones wait for their turn."""
+        if (job := _raised(plan.job, asked)) != plan.job:
+            await self._lane.run(
+                "UPDATE batches SET plan = %(plan)b, turn = turn + (state = 'running')::int "
+                f"WHERE {_OWN} AND plan = %(stored)b",
+                values | {"plan": self._cipher.pack(_plan_name(values["name"]), tuple(plan._replace(job=job)))},
+            )
+        for stored, *columns in await self._lane.run(_PAST_LIMITS, values, barrier=False):
+            run = run_of(columns, self._cipher)
+            job = _raised(before := self._cipher.unpack(run.id, stored), asked)
+            if run.ending and allows_more(job, before, run.ending.notes.get(PASSED)):
+                own = {"run": run.id, "job": self._cipher.pack(run.id, job), "before": stored}
+                await self._lane.run("SELECT raise_limits(%(run)s, %(before)b, %(job)b)", own, barrier=False)
 
     async def add(self, name: str, ticket: bytes, loaded: int, rows: Sequence[Input]) -> int:
         """Add the rows that follow the first `loaded`, and return how many it has now. The last one starts it."""

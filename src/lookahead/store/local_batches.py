@@ -209,6 +209,15 @@ class BatchFile:
             COMMIT;
         """)
 
+    def let_go_on(self, number: int) -> None:
+        """Have a row that has ended wait for its turn again."""
+        self._db.executescript(f"""
+            BEGIN IMMEDIATE;
+            UPDATE rows SET outcome = 'waiting', error = NULL WHERE number = {number:d};
+            UPDATE batch SET state = 'running', ended = NULL WHERE state = 'finished';
+            COMMIT;
+        """)
+
     def lock(self, shared: bool = False) -> int | None:
         """A descriptor that holds the driver's lock, or None if that is taken."""
         fd = os.open(self.folder, os.O_RDONLY)

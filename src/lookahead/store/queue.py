@@ -20,7 +20,7 @@ import psycopg
 
 from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.job import Job
-from lookahead.core.limits import PASSED
+from lookahead.core.limits import PASSED, is_raised
 from lookahead.core.sealing import Seal
 from lookahead.core.wire import pack, record, unpack
 from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
@@ -92,12 +92,12 @@ def essence(job: Job) -> Job:
     )
 
 
-def _allows_more(job: Job, before: Job, limit: str | None) -> bool:
+def allows_more(job: Job, before: Job, limit: str | None) -> bool:
     """Whether `job` is the same but for its limits, and has raised the one that was passed."""
     if essence(job._replace(time_limit=before.time_limit, memory_limit=before.memory_limit)) != essence(before):
         return False
     now, was = (job.time_limit, before.time_limit) if limit == "time" else (job.memory_limit, before.memory_limit)
-    return bool(limit and was and (now is None or now > was))
+    return bool(limit) and is_raised(now, was)
 
 
 class Queue:
@@ -166,7 +166,7 @@ class Queue:
             raise Superseded(base)
         limit = self._cipher.unpack(run, ending, UNREADABLE).notes.get(PASSED) if state == "finished" else None
         before = job if other is None else self._cipher.unpack(run, other, _NO_JOB)
-        goes_on = _allows_more(job, before, limit)
+        goes_on = allows_more(job, before, limit)
         if self.check_repeat and made_by != ticket and (goes_on or essence(before) == essence(job)):
             await self.check_repeat(run, (before, self._unseal(run, sealed) or {}), (job, env))
         if goes_on:
