@@ -8,7 +8,11 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 1 | A global's file or `__del__` at exit | fixed | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) |
 | script 2, cluster 38 | A token made from the clock is old after a resume | within the brief | It is what Python sends after a pause of that length. `transport/test_as_the_client_would.py` |
 | script 3 | what C code read differs on a resume | fixed for opens and listings (park); open for stat, access and draws | test_files_of_c_code.py; xfail in test_files_still_open.py |
-| script 21, 23, 25; cluster 25, 32, 33, 44, 47 | `displaced`, addresses, telemetry, runners' variables, and submits with no id | not tried | |
+| script 21, 23, 25 | `displaced`, addresses and telemetry | not tried | |
+| cluster 25 | A server admits only gateways | fixed | [server_that_admits_only_gateways_refuses_runners](bugs/server_that_admits_only_gateways_refuses_runners.md) |
+| cluster 32, 33 | Runners' variables; a live reader gets both tries | open; standard error's first tries not tried | Reasons in [retry-proves-or-parks.md](retry-proves-or-parks.md) |
+| cluster 44 | A retry writes whole files again | fixed for a file that is gone (park); open for one that is there | [retry_delivers_taken_file_again](bugs/retry_delivers_taken_file_again.md). A row that is resumed by itself still leaves its local batch's quota. |
+| cluster 47 | A repeated submit with no id | no fix is possible; stalled uploads not tried | [unanswered_submit_runs_twice](bugs/unanswered_submit_runs_twice.md) has the failed attempt |
 | script 4 | Consumed calls are asked again | open for a raw socket; the rest within the brief | [raw_read_made_again](bugs/raw_read_made_again.md). A finished tool's workers were not asked again, and an unfinished one's were. A quick function gave the same value |
 | script 10 | Both tries of a cut stream show on standard error | repeated; not changed | Each attempt wrote its own words there as they came, and standard output had only the second answer. Shown words cannot be taken back |
 | script 37 | A quick closed function is sent twice | not repeated | 24 calls of about 1 ms, behind slow ones, each went once. A second copy would be a wasted guess |
@@ -45,8 +49,11 @@ The models that tested each part left leads. This table has the outcomes of thos
 | cluster 1 | Collapse after a zone is lost | not repeated | 9 gateways on one full core, 240 live runs: journal/proof-on-many-machines.md. Stays in the README |
 | cluster 9, 11, 18, 19 | Losses of which no copy exists | open | Proofs in journal/what-a-restore-proves.md (read, not rerun) |
 | cluster 10 | Zeroed page, small tables | fixed | tests/cluster/test_spare_rows.py, and once on a real cluster |
-| cluster 10 | Zeroed page of `sizes`, `deleted` or TOAST; a run hit twice | not tried | |
-| cluster 13, 14, 21 | Shared prefix; TRUNCATE after a dump; deleted batch rows | not tried | |
+| cluster 10 | Zeroed page of large values | fixed | [zeroed_page_of_large_values_is_not_repaired](bugs/zeroed_page_of_large_values_is_not_repaired.md) |
+| cluster 10 | Zeroed page of `sizes` or `deleted`; a run hit twice | not repeated; not tried | In one try with both pages zeroed, a run was read and saved whole. Its count began again, as did a deleted id's epochs, so a second fault could pass unseen. |
+| cluster 13 | Shared prefix | fixed | [silent_store_loses_unfinished_runs_files](bugs/silent_store_loses_unfinished_runs_files.md) |
+| cluster 14 | TRUNCATE after a dump's snapshot | not repeated | Staged on a primary in tests/cluster/test_bucket_restores.py. The second failover was not staged again. |
+| cluster 21 | A restore leaves out deleted rows | fixed | [restore_leaves_deleted_rows_deleted](bugs/restore_leaves_deleted_rows_deleted.md) |
 | cluster 17 | A deleted run's id starts a new run | within the brief | Its record was deleted on purpose, or by the operator's setting |
 | cluster 22 | Restore brings back revoked tokens | fixed | tests/cluster/test_team_leaks.py. Budgets still forget calls that a restore lost |
 | cluster 22, 23, 48 (upload), 54, 55, 57 | Tokens outlast rotation; old data; uploads; false usage; join tokens; root | within the brief | Reasons in journal/security-limits.md |
@@ -56,9 +63,9 @@ The models that tested each part left leads. This table has the outcomes of thos
 | cluster 41 | Unwatched call passes quota | open | journal/limits-of-quotas.md |
 | cluster 42, 43; leads, quota | | not tried | |
 | cluster 45 | A repeated id with other data; rows of totals | fixed | [repeated_submit_ignores_other_data](bugs/repeated_submit_ignores_other_data.md), [totals_row_runs_as_data](bugs/totals_row_runs_as_data.md) |
-| cluster 46 | Unread locks | fixed | They are refused. A computed version still reads as 0, and a computed path fails with `FileNotFoundError` |
-| cluster 48, 51, 52 | Teams reach loopback, link-local and private addresses | fixed | tests/runner/test_enclosures.py. Open by default only if every gateway listens on loopback |
-| cluster 53 | A team exhausts its runner | not tried | README's Limits |
+| cluster 46 | Unread locks; a computed version; a computed path | fixed; fixed; open | [computed_version_reads_as_0](bugs/computed_version_reads_as_0.md); the reason for the last is in [retry-proves-or-parks.md](retry-proves-or-parks.md) |
+| cluster 48, 51, 52 | Teams reach loopback, link-local and private addresses | fixed | tests/runner/test_enclosures.py. [security-limits.md](security-limits.md) says why not if every gateway listens on loopback |
+| cluster 53 | A team exhausts its runner | fixed for one script's processes and messages; open for cores, memory and disk | [one_script_exhausts_its_runner](bugs/one_script_exhausts_its_runner.md), [security-limits.md](security-limits.md) |
 | cluster 56 | A reader of the store forges a certificate | fixed | For new tokens: tests/cluster/test_team_leaks.py |
 | cluster 58 | Budgets miss workers' calls | fixed | tests/cluster/test_budget_waits.py |
 | cluster 58 | Budgets miss commands' calls | open | xfail there; journal/bugs/workers_calls_miss_budget.md |
@@ -97,16 +104,20 @@ The models that tested each part left leads. This table has the outcomes of thos
 | leads, moves | popen_writes_db, popen_readdb, popen_import | not repeated | A load of 258 moves |
 | leads, moves | A to B to A with outside files | rule changed from reading; not run | other_machine_lacks_skipped_tools_files.md |
 | leads, moves | Contents.is_at size only; packs under faults | not tried | |
-| leads, teams | rename into a shared folder EXDEV | same code as /tmp; not run | |
-| leads, teams | FIFO in /tmp, /dev/shm; leads, clients chdir at Ctrl-C | not tried | |
+| leads, teams | `http.client` with a short timeout; an install's `OSError` | fixed | [short_timeout_avoids_budget](bugs/short_timeout_avoids_budget.md), [odd_package_rests_every_runner](bugs/odd_package_rests_every_runner.md) |
+| leads, teams | A rename into a shared folder; a command's FIFO, module or file in /dev/shm | not repeated | Two tries each, across a killed runner. A key in a command's file, and Linux 5.12, were not tried. |
 | leads, early | `peek` takes a lock; an iterable POSTs | fixed | [peek_takes_lock_in_view](bugs/peek_takes_lock_in_view.md), [iterable_with_cursor_sends_side_effect_early](bugs/iterable_with_cursor_sends_side_effect_early.md) |
 | leads, batches | A top module shadows a standard one; an extra of extras; a mark in joined files | fixed | [top_module_shadows_standard_one](bugs/top_module_shadows_standard_one.md), [extra_that_names_extras_installs_nothing](bugs/extra_that_names_extras_installs_nothing.md), [totals_row_runs_as_data](bugs/totals_row_runs_as_data.md) |
 | leads, early | Pure work draws one id | fixed | [pure_work_draws_one_id](bugs/pure_work_draws_one_id.md) |
 | leads, store | `_STATE` reads the position too early | fixed | tests/cluster/test_positions.py, with a stand-in server |
-| leads, operator, store, teams | `prune` of a running batch's rows; the other leads | not tried | |
+| leads, operator | Undoing a restore loses objects | fixed | [undone_restore_lacks_objects](bugs/undone_restore_lacks_objects.md) |
+| leads, operator | A gateway with an empty disk starts first | open | The reason is in [what-a-restore-proves.md](what-a-restore-proves.md) |
+| leads, operator, store | A stale `cluster up --quota`; a lagging chain's folder; 0.1.0's temporary file; late PUTs; an hour's ignored reports; counts after a failover; a hung bucket's readers | not tried | |
+| leads, retries | A retry resumed after the earlier run; a local cancel; a batch's `turn` | fixed | [retry_resumed_after_earlier_run_went_on](bugs/retry_resumed_after_earlier_run_went_on.md), [local_cancel_spares_retried_runs_command](bugs/local_cancel_spares_retried_runs_command.md), [overtaken_batch_retry_repeats_effects](bugs/overtaken_batch_retry_repeats_effects.md) |
+| README | A retry's numpy draws, older runs' accounts and new tokens | fixed; no fix is possible for opaque tokens | [retry_repeats_numpys_draws](bugs/retry_repeats_numpys_draws.md), [retry_of_older_run_compares_no_account](bugs/retry_of_older_run_compares_no_account.md), [retry_parks_with_a_new_token](bugs/retry_parks_with_a_new_token.md) |
 | leads, teams: Process.join(timeout) | Runs out while the worker waits | fixed for slots; budget not tested | script/test_slot_waits.py |
 | leads, batches | Repeating `retry --batch --repeat-effects` retries rows that failed again | fixed over HTTP; the command typed twice still retries twice | journal/bugs/repeated_batch_retry_repeats_effects_again.md |
-| leads, batches | `delete --batch` takes rows past their limit without --force | fixed (a batch repeated with a higher limit is still refused on a cluster) | journal/bugs/batch_past_its_limit_is_deleted_unforced.md |
-| leads, operator | `prune` deletes the finished rows of a running batch | not tried; its queued rows are fixed | journal/bugs/prune_deletes_queued_rows.md |
+| leads, batches | Rows past their limit are deleted unforced, and cannot go on | fixed | [batch_past_its_limit_is_deleted_unforced](bugs/batch_past_its_limit_is_deleted_unforced.md), [batch_row_over_its_limit_cannot_go_on](bugs/batch_row_over_its_limit_cannot_go_on.md) |
+| leads, operator | `prune` deletes the rows of a running batch | fixed | [prune_deletes_queued_rows](bugs/prune_deletes_queued_rows.md), [prune_deletes_running_batchs_rows](bugs/prune_deletes_running_batchs_rows.md) |
 | leads, moves | Relief of slow nodes was not tried | fixed | Tried with connectors; a tryout sent log records: journal/bugs/tryout_sends_log_handlers_requests.md |
 | leads, clients | MCP and agent frameworks were not tried | open | Fixed except two kinds of cut feed: tests/transport/test_feeds_and_tasks.py |

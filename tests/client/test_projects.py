@@ -271,3 +271,15 @@ def test_a_module_at_the_top_does_not_take_a_standard_ones_place(write, submit):
     assert "statistics.py would be imported" in submit("jobs/run.py").stderr
     write({"src/own.py": ""})
     assert submit("jobs/run.py").stdout == "2\n"
+
+
+def test_a_computed_version_is_that_of_the_projects_install(write, submit, tmp_path, monkeypatch):
+    toml = '[project]\nname = "trip-planner"\ndynamic = ["version"]'
+    root = write(
+        {"pyproject.toml": toml, "show.py": "import importlib.metadata as m; print(m.version('trip-planner'))"}
+    )
+    (installed := tmp_path / "site/trip_planner-2.5.dist-info").mkdir(parents=True)
+    (installed / "METADATA").write_text("Name: trip-planner\nVersion: 2.5\n")
+    (installed / "direct_url.json").write_text(f'{{"url": "{root.as_uri()}", "dir_info": {{"editable": true}}}}')
+    monkeypatch.setenv("PYTHONPATH", str(installed.parent), prepend=":")
+    assert submit("-m", "show").stdout == "2.5\n"

@@ -2,6 +2,7 @@
 
 import subprocess
 import uuid
+from contextlib import nullcontext
 
 import pytest
 
@@ -53,3 +54,26 @@ def test_another_variable_is_refused(again):
 
 def test_a_log_a_new_key_new_times_and_the_runs_own_files_are_no_change(again):
     assert again("true") == again("echo submitted > cron.log; touch rows.csv new.csv", MAPS_API_KEY="the second")
+
+
+@pytest.mark.parametrize(
+    ("change", "city", "named"),
+    [
+        ("echo 2 > prompt", "Oslo", "prompt"),
+        ("echo 2 >> letter", "Oslo", "letter"),
+        ("true", "Lima", "CITY"),
+        ("echo 2 > night.log", "Oslo", None),
+    ],
+)
+def test_a_repeated_batch_is_refused_for_the_same_reasons(cluster, tmp_path, change, city, named):
+    (script := tmp_path / "job.py").write_text("import sys; open('report', 'w').write(open(sys.argv[1]).read() * 2)")
+    client, name = Client(cluster.config), uuid.uuid4().hex
+
+    def submit(change, city):
+        subprocess.run(change, shell=True, cwd=tmp_path, check=True)
+        return client.submit_batch(script, each=["letter"], name=name, env={"CITY": city})
+
+    client.wait_batch(submit("echo 1 | tee prompt letter report > /dev/null", "Oslo"))
+    client.files(f"{name}.1", into=tmp_path)
+    with pytest.raises(Conflict, match=f"{named}:") if named else nullcontext():
+        assert submit(change, city) == name

@@ -13,7 +13,8 @@ import pytest
 from support.waiting import wait_until
 
 from lookahead import Client
-from lookahead.client import Conflict, UnknownRun
+from lookahead.client import Conflict, UnknownRun, local_retry
+from lookahead.record import facts
 
 HEAD = """
 import json, os, socket, sqlite3, subprocess, sys, time, urllib.request, uuid
@@ -590,3 +591,63 @@ def test_looks_that_skip_nothing_leave_a_retry_its_outcomes(place):
     """
     first, second = place.fail_after(work), place.retry(work)
     assert second[:2] == (0, first.stdout), second.stderr
+
+
+@pytest.mark.parametrize(("seeding", "is_equal"), [("", False), ("numpy.random.seed(1)", True)])
+def test_a_retry_that_skips_work_draws_anew_from_numpy_unless_it_has_set_a_seed(place, seeding, is_equal):
+    work = f"""
+        import numpy.random
+        {seeding}
+        if not os.path.exists(FOLDER + "/done"):
+            with open(FOLDER + "/done", "w") as file: file.write("x")
+        print(numpy.random.random())
+    """
+    first, second = place.fail_after(work), place.retry(work)
+    assert second.code == 0 and (second.stdout == first.stdout) == is_equal, second.stderr
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        'with open(FOLDER + "/box/mail", "w") as file: file.write("x")',
+        'with open(FOLDER + "/draft", "w") as file: file.write("x")\nos.replace(file.name, FOLDER + "/box/mail")',
+        'import ctypes\nctypes.CDLL(None).open(f"{FOLDER}/box/mail".encode(), 0o1101, 0o600)',
+    ],
+)
+def test_a_retry_does_not_deliver_again_a_file_that_its_reader_has_taken(place, work, tmp_path_factory):
+    place.args = place.args[0], (shared := tmp_path_factory.mktemp("shared"))
+    (mail := shared / "box/mail").parent.mkdir()
+    place.fail_after(work)
+    mail.unlink()
+    assert place.retry(work).code == 75 and not mail.exists()
+    assert place.settle("--not-done").code == 0 and mail.exists()
+
+
+SIGNED = """
+    import base64
+    claims = base64.urlsafe_b64encode(json.dumps({"sub": "ann", "exp": time.time()}).encode()).decode().rstrip("=")
+    headers = {"Authorization": f"Bearer eyJhbGciOiJIUzI1NiJ9.{claims}.{time.time_ns()}"}
+    print(urllib.request.urlopen(urllib.request.Request(URL + "/orders?pay", b"{}", headers)).read())
+"""
+
+
+@pytest.mark.parametrize(("subject", "code"), [("ann", 0), ("bob", 75)])
+def test_a_token_that_is_signed_anew_stands_for_the_same_account(place, subject, code):
+    place.fail_after(SIGNED)
+    assert place.retry(SIGNED.replace("ann", subject)).code == code and place.seen["pay"] == 1
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize(
+    ("work", "region", "code"),
+    [(SIGNED, "north", 75), ("os.system('true')", "south", 75), ("post('pay'), os.system('true')", "north", 0)],
+    ids=["account", "variable", "neither"],
+)
+def test_a_retry_asks_once_about_what_an_earlier_release_did_not_note(place, monkeypatch, work, region, code):
+    monkeypatch.setenv("REGION", "north")
+    first = place.fail_after(work)
+    monkeypatch.setenv("REGION", region)
+    monkeypatch.setattr(facts, "CONTEXT", facts.Family("that release has none"))
+    local_retry.prepare(place.id, str(place.write(work)), False)
+    assert (outcome := place.cli("resume", "--wait", f"{place.id}-retry1")).code == code, outcome.stderr
+    assert (place.settle("--not-done") if code else outcome)[:2] == (0, first.stdout) and place.seen["pay"] <= 1

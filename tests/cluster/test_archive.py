@@ -151,6 +151,22 @@ def test_a_restore_brings_back_a_deleted_run_and_keeps_the_later_ones(scripts, t
         assert [kept.path for kept in client.files(odd)] == ["kept.txt"]
 
 
+def test_a_restore_brings_back_the_deleted_rows_of_a_batch(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, file = Client(cluster.config), tmp_path / "store.backup"
+        client.wait_batch(
+            client.submit_batch(scripts.write("import sys; print(sys.argv[1])"), each=["a", "b"], name="b")
+        )
+        cluster.command("backup", file)
+        client.delete("b.1")
+        cluster.command("stop", "gateway1")
+        wait_for_archive(client.config)
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+        assert [(row.input, row.stdout) for row in client.results("b")] == [("a", b"a\n"), ("b", b"b\n")]
+        assert client.batch("b").counts == {"succeeded": 2}
+
+
 def archived_marks(chain):
     with replayed(chain) as scratch, scratch.connect() as past:
         return {number for (number,) in past.execute("SELECT number FROM public.marks")}
@@ -219,6 +235,48 @@ def test_the_chain_of_a_lost_store_outlasts_those_of_empty_ones(tmp_path):
     assert [int(chain.folder.name) for chain in chains.newest_first()] == [8, 7, 5, 2]
 
 
+def zero_first_page(store, table):
+    [(folder, path)] = store.execute("SELECT current_setting('data_directory'), pg_relation_filepath(%s)", [table])
+    store.execute("CHECKPOINT")
+    with open(os.path.join(folder, path), "r+b") as file:
+        file.write(bytes(8192))
+    # Fill the server's cache with other pages, which it does not log, so that it reads the disk again.
+    store.execute("CREATE EXTENSION pg_prewarm")
+    store.execute("CREATE UNLOGGED TABLE other (data text) WITH (fillfactor = 10)")
+    store.execute("INSERT INTO other SELECT repeat('x', 800) FROM generate_series(1, 40000)")
+    for _ in range(8):
+        store.execute("SELECT pg_prewarm('other')")
+    store.execute("DROP TABLE other")
+
+
+def test_a_large_value_that_a_zeroed_page_took_from_every_replica_comes_back(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, text = Client(cluster.config), os.urandom(20_000).hex().encode()
+        client.submit(scripts.write(f"import os, time; os.write(1, {text}); time.sleep(3600)"), run_id="r")
+        wait_until(lambda: client.logs("r")[0] == text)
+        client.cancel("r")
+        cluster.command("stop", "gateway1")
+        with primary(client.config) as store:
+            [(toast,)] = store.execute(
+                "SELECT reltoastrelid::regclass::text FROM pg_class WHERE oid = 'lookahead.records'::regclass"
+            )
+            store.execute("VACUUM FREEZE lookahead.records")
+            zero_first_page(store, toast)
+            store.execute(f"VACUUM (DISABLE_PAGE_SKIPPING) {toast}")  # It notes that the page has room.
+            store.execute("SET session_replication_role = replica")
+            store.execute("ALTER TABLE lookahead.records RESET (toast_tuple_target)")
+            for number in range(8):
+                store.execute("INSERT INTO lookahead.records VALUES ('other', 1, '', %s, %s)", [number, bytes(3000)])
+            store.execute("DELETE FROM lookahead.records WHERE run = 'other'")
+        with pytest.raises(AssertionError, match="chunk"):
+            cluster.command("backup", tmp_path / "store.backup")
+        wait_for_archive(client.config)
+        assert cluster.command("repair") == "Repaired: r\n"
+        cluster.command("start", "gateway1")
+        assert client.logs("r")[0] == text
+        cluster.command("backup", tmp_path / "store.backup")
+
+
 @pytest.mark.parametrize(("table", "by"), [("records", "itself"), ("runs", "repair"), ("records", "restore")])
 def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_path, table, by):
     with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
@@ -230,22 +288,10 @@ def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_
             store.execute(f"ALTER TABLE lookahead.{table} SET (fillfactor = 50)")
             store.execute(f"VACUUM FULL lookahead.{table}")
             store.execute(f"ALTER TABLE lookahead.{table} RESET (fillfactor)")
-            [(folder, path)] = store.execute(
-                "SELECT current_setting('data_directory'), pg_relation_filepath(%s)", [f"lookahead.{table}"]
-            )
             store.execute(f"VACUUM FREEZE ANALYZE lookahead.{table}")
             store.execute(f"CREATE TABLE public.one AS SELECT * FROM lookahead.{table} LIMIT 1")
             store.execute(f"UPDATE public.one SET {'run' if table == 'records' else 'id'} = 'other'")
-            store.execute("CHECKPOINT")
-            with open(os.path.join(folder, path), "r+b") as file:
-                file.write(bytes(8192))
-            # Fill the server's cache with other pages, which it does not log, so that it reads the disk again.
-            store.execute("CREATE EXTENSION pg_prewarm")
-            store.execute("CREATE UNLOGGED TABLE other (data text) WITH (fillfactor = 10)")
-            store.execute("INSERT INTO other SELECT repeat('x', 800) FROM generate_series(1, 40000)")
-            for _ in range(8):
-                store.execute("SELECT pg_prewarm('other')")
-            store.execute("DROP TABLE other")
+            zero_first_page(store, f"lookahead.{table}")
             store.execute("SET session_replication_role = replica")
             assert store.execute(f"INSERT INTO lookahead.{table} TABLE public.one RETURNING ctid::text").fetchall() == [
                 ("(0,1)",)

@@ -12,6 +12,7 @@ from support.buckets import BucketServer, as_toml, client_of, names_in
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.stores import joined
+from support.waiting import until
 
 from lookahead.cluster import backup, backup_objects, layout, merging
 from lookahead.cluster.recovery import Restore
@@ -26,6 +27,7 @@ from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
 from lookahead.store.files import Files
+from lookahead.store.holds import Holds
 from lookahead.store.objects import Unavailable
 from lookahead.store.packs import Packs
 from lookahead.store.parts import Parts
@@ -318,3 +320,64 @@ async def test_a_backup_has_the_lost_ids_though_their_table_has_lost_them(new_co
     await asyncio.to_thread(backup.restore, other := new_config("other"), tmp_path / "backup", False)
     with backup.connect(other) as store:
         assert store.execute("SELECT id FROM lookahead.forgotten").fetchall() == [("paid",)]
+
+
+async def test_a_restore_can_be_undone_after_the_restored_store_has_deleted_objects(new_config, tmp_path):
+    async with opened(config := new_config("live")) as store:
+        await seal(store, "run")
+        await asyncio.to_thread(backup.backup, config, file := tmp_path / "backup")
+        await Lane(store.primary).run("DELETE FROM gateways")
+    restore = Restore(config, True, print, tmp_path).from_file_alone
+    await asyncio.to_thread(restore, file)
+    async with opened(config) as store:
+        await Cleanup(store, list).delete("run")
+        await Sweeper(store, Lane(store.primary), WEEK).sweep()
+        await Lane(store.primary).run("DELETE FROM gateways")
+    assert not names_in(config.object_store)
+    await asyncio.to_thread(restore, *tmp_path.glob("lookahead-replaced-*"))
+    async with opened(config) as store:
+        assert await store.rows("run") == ROWS
+
+
+async def test_a_store_that_is_silent_for_long_keeps_the_files_of_its_unfinished_runs(
+    new_config, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("lookahead.store.packs._BUCKET_SECONDS", None)
+    live, file = new_config("live"), tmp_path / "backup"
+    async with opened(live) as store:
+        store.cipher.is_on = True
+        await store.queue.submit("run", JOB, {}, take=False)
+        await (packs := Packs(store, WEEK)).put("run", 1, "pack", data := os.urandom(1000))
+        assert (names := names_in(live.object_store))
+        await asyncio.to_thread(backup.backup, live, file)
+        await asyncio.to_thread(backup.restore, other := new_config("live"), file, True)
+        await Holds(store.bucket, Lane(store.primary), -WEEK).renew()
+        async with opened(other) as copy:
+            await (lane := Lane(copy.primary)).run("DELETE FROM runs")
+            await Sweeper(copy, lane, WEEK).sweep()
+            assert names_in(live.object_store) == names and await packs.get("run", "pack") == data
+            await Lane(store.primary).run("DELETE FROM runs")
+            await Holds(store.bucket, Lane(store.primary), -WEEK).renew()
+            await lane.run("UPDATE loose_objects SET due = now()")
+            await Sweeper(copy, lane, WEEK).sweep()
+            assert not names_in(live.object_store)
+
+
+async def test_a_backup_has_a_run_that_is_sealed_and_unshelved_just_after_its_snapshot(new_config, tmp_path):
+    async with opened(config := new_config("live")) as store:
+        store.cipher.is_on, lane = True, Lane(store.primary)
+        await store.queue.submit("run", JOB, {}, take=True)
+        await lane.run("UPDATE runs SET shelf = 1")
+        await store.write([Batch("run", 1, ROWS, ending=Ending(0, None, {}))])
+        assert await lane.run("SELECT 1 FROM records_1")
+        with backup.connect(config) as other, other.transaction():
+            other.execute("LOCK lookahead.deleted")  # `pg_dump` has its snapshot before it asks for this.
+            dumping = asyncio.create_task(asyncio.to_thread(backup.backup, config, tmp_path / "backup"))
+            waits = "SELECT 1 FROM pg_locks WHERE relation = 'lookahead.deleted'::regclass AND NOT granted"
+            await until(lambda: other.execute(waits).fetchall())
+            assert await Sealer(store, lane, 0, WEEK).seal_some()
+            await lane.run("SELECT empty_shelf(1::smallint)")
+        await dumping
+    await asyncio.to_thread(backup.restore, copy := new_config("copy"), tmp_path / "backup", False)
+    with backup.connect(copy) as restored:
+        assert restored.execute("SELECT 1 FROM lookahead.records_1").fetchall()

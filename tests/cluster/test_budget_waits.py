@@ -44,9 +44,9 @@ def counted(client, figure):
     return sum(row[figure] for row in client.usage()["usage"])
 
 
-def granted(cluster):
+def granted(cluster, team="tight"):
     with primary(load(cluster.config)) as store:
-        return sum(row[0] for row in store.execute("SELECT amount FROM lookahead.grants WHERE team = 'tight'"))
+        return sum(row[0] for row in store.execute("SELECT amount FROM lookahead.grants WHERE team = %s", [team]))
 
 
 def test_asyncios_timeout_stands_still_while_a_tool_waits_for_its_slot(cluster, script, sim):
@@ -89,6 +89,28 @@ for number in range(10):
     assert len(client.wait(run).stdout.split()) == len(sim.log("tight")) == 10
 
 
+def test_calls_that_wait_for_a_slot_obey_a_budget_that_is_lowered_meanwhile(cluster, script, start_sim):
+    sim = start_sim()
+    cluster.command("quota", "model=1")
+    cluster.command("team", "set", "lowered", "--budget", "1M tokens/month")
+    text = """
+from concurrent.futures import ThreadPoolExecutor
+print(*ThreadPoolExecutor(10).map(ask, map(str, range(10))))
+"""
+    client = Team(cluster, "lowered").client
+    sim.script(["hold"])
+    run = client.submit(script(text), env=sim.env("lowered"), prefetch=["models"], sequential=True)
+    wait_until(lambda: granted(cluster, "lowered") > 1000, 120)
+    cluster.command("team", "set", "lowered", "--budget", "1 tokens/month")
+    wait_until(lambda: granted(cluster, "lowered") < 200, 60)
+    sim.release()
+    wait_until(lambda: client.show(run).state == "finished" or client.show(run).waiting, 60)
+    wait_until(lambda: counted(client, "calls"), 60)
+    assert len(sim.log("lowered")) == 1
+    cluster.command("team", "set", "lowered", "--budget", "none")
+    assert len(client.wait(run).stdout.split()) == len(sim.log("lowered")) == 10
+
+
 def test_a_request_on_the_scripts_own_transport_counts_though_it_has_no_quota(cluster, script, sim):
     text = """
 import requests
@@ -99,6 +121,23 @@ ask("direct")
     client = Team(cluster, "proxied").client
     assert client.run(script(text), env=sim.env("proxied")).code == 0
     wait_until(lambda: counted(client, "calls") == 2, 60)
+
+
+def test_a_call_by_http_client_counts_though_its_timeout_is_short(cluster, script, sim):
+    text = """
+import http.client
+while True:
+    connection = http.client.HTTPConnection(URL.split("/")[2], timeout=4)
+    try:
+        connection.request("POST", "/v1/chat/completions", body("hurry"), HEADERS)
+        connection.getresponse().read()
+        break
+    except TimeoutError:
+        continue
+"""
+    client = Team(cluster, "hurried").client
+    assert client.run(script(text), env=sim.env("hurried"), prefetch=["models"]).code == 0
+    wait_until(lambda: counted(client, "calls"), 60)
 
 
 def test_cached_input_counts_where_the_server_states_it_apart(cluster, script):

@@ -3,9 +3,11 @@
 import ast
 import asyncio
 import os
+import resource
 import socket
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import psutil
@@ -261,3 +263,22 @@ def test_on_a_cluster_that_serves_other_machines_only_public_and_listed_servers_
     command = "unshare", "--net", "--mount", sys.executable, "-m", "support.own_network", tmp_path
     done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[1])
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+async def test_a_script_cannot_take_all_of_the_machines_processes(gateway):
+    source = "import resource; print(resource.getrlimit(resource.RLIMIT_NPROC)[1])"
+    most = min(int(Path("/proc/sys/kernel", name).read_text()) for name in ("pid_max", "threads-max"))
+    own = resource.getrlimit(resource.RLIMIT_NPROC)[1]
+    assert 0 < int(await gateway.start(source, team="red").output()) <= min(most, own if own > 0 else most) // 2
+
+
+async def test_a_package_that_cannot_be_set_up_is_blamed_on_its_run(gateway, tmp_path):
+    with zipfile.ZipFile(wheel := tmp_path / "shared/odd-1-py3-none-any.whl", "w") as files:
+        files.writestr("odd-1.dist-info/METADATA", "Metadata-Version: 2.1\nName: odd\nVersion: 1\n")
+        files.writestr("odd-1.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
+        for name in "odd-1.dist-info/RECORD", "odd.pth", "sitecustomize.py", "_sitecustomize.py/data":
+            files.writestr(name, "")
+    shipped = {"requirements.txt": str(wheel)}
+    run = gateway.start("pass", team="red", files=shipped, project=".", env={"UV_OFFLINE": "1"})
+    ended = await run.end()
+    assert ended.blame and "directory" in ended.reason

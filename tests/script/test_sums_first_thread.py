@@ -64,7 +64,7 @@ print(alive(), open("out").read())
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that text is in the account of the tool's call")
 def test_other_text_in_a_buffer_parks_if_a_tool_that_replay_skips_starts_the_thread(attempts, env):  # noqa: F811
-    tools = SKIPPED.format("side_by_side(int)").rpartition("say(\"before\")")[0]
+    tools = SKIPPED.format("side_by_side(int)").rpartition('say("before")')[0]
     attempts.write(f"{PRELUDE}{tools}print(os.environ['TEXT']), send(), sys.stdout.flush(){END}")
     crash(attempts, env | {"PYTHONUNBUFFERED": "", "TEXT": "one"})
     assert attempts.run(env=env | {"PYTHONUNBUFFERED": "", "TEXT": "two"}).code == 75
