@@ -84,3 +84,35 @@ os.remove("solution.py"), tool(note)(1), crash(), print(points)
 """
     assert "without the module solution" in resumed(attempts, source).stderr
     assert attempts.settle("--not-done").code == 0
+
+
+def test_a_library_that_the_run_has_built_anew_is_not_loaded_in_place_of_the_old(attempts):
+    source = """
+maths = next(line.split()[-1] for line in open("/proc/self/maps") if "/libm.so" in line or "/libm-" in line)
+shutil.copy(maths, "built.so"), ctypes.CDLL("./built.so"), tool(note)(1)
+shutil.copy(maths, "next.so"), os.replace("next.so", "built.so"), tool(note)(2), crash()
+"""
+    assert "built.so" in (outcome := resumed(attempts, source)).stderr and outcome.code == 75
+
+
+@pytest.mark.parametrize("module", ["gzip", "lzma"])
+def test_an_archive_that_is_never_closed_is_finished_after_a_resume(attempts, module):
+    source = f'import {module}\nout = {module}.open("out", "wb")\n'
+    assert resumed(attempts, source + 'out.write(b"a"), tool(note)(1), crash(), out.write(b"b")').code == 0
+    assert __import__(module).decompress((attempts.cwd / "out").read_bytes()) == b"ab"
+
+
+def test_a_destructor_may_read_a_file_that_is_collected_with_it(attempts):
+    attempts.write("""
+        import gc
+        class Last:
+            def __del__(self):
+                print(self.file.read())
+        open("words", "w").write("bye")
+        gc.collect(), gc.disable()
+        last = Last()
+        last.me, last.file = last, open("words")
+        del last
+        gc.collect()
+    """)
+    assert attempts.finish() == "bye\n"

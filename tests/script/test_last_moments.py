@@ -1,5 +1,7 @@
 """What a script did to its logs and other files just as it was stopped or killed."""
 
+import sys
+
 import pytest
 
 HEAD = """
@@ -96,8 +98,12 @@ beside_a_thread(), say("a"), tool(note)(1), say("b"), stop(), say("c"), say("d")
 
 
 def test_one_handle_does_not_take_anothers_new_line_for_its_own(attempts):
-    stopped(attempts, TWO_HANDLES, "SIGKILL")
-    assert sorted(lines_after_resume(attempts)) == [*"aabbccdd"]
+    source = """
+log.addHandler(FileHandler("log")), log.addHandler(FileHandler("log"))
+tool(prefetch=True)(lambda: (os.getpid(), say("a"), stop(), say("b")) and 0)(), tool(note)(1)
+"""
+    stopped(attempts, source, "SIGKILL")
+    assert sorted(lines_after_resume(attempts)) == [*"aabb"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each handle's new lines are added in one piece")
@@ -180,3 +186,11 @@ def test_a_file_that_c_code_wrote_in_a_clean_up_parks_until_it_is_removed_or_acc
     assert (attempts.run() if is_removed else attempts.settle("--not-done")).code == 0
     attempts.finish()
     assert attempts.notes() == ["1", "2"]
+
+
+def test_a_file_of_another_run_in_that_folder_does_not(attempts, scripts):
+    other = scripts.write('open("theirs", "w").close()', "other.py")
+    command = f"{sys.executable} -m lookahead run {other}".encode()
+    stopped(attempts, f"try:\n    tool(note)(1), stop()\nfinally:\n    BY and libc.system({command!r})", "SIGINT")
+    assert (attempts.cwd / "theirs").exists()
+    attempts.finish()

@@ -1,4 +1,4 @@
-"""Resumes with an edited module, and with a log server."""
+"""Resumes with an edited module, and with a server for logs or metrics."""
 
 import socket
 
@@ -33,3 +33,14 @@ def test_a_log_server_gets_a_line_once(attempts, then):
         crashed(attempts, source)
         attempts.finish()
         assert [*iter(lambda: server.recv(99)[4:-1], b"end")] == [b"once"]
+
+
+def test_replay_drops_datadogs_metrics(attempts, scripts):
+    stand_in = "import sys\nclass DogStatsd:\n    def _report(self, name):\n        print(name, file=sys.stderr)"
+    scripts.write("", "ddtrace/__init__.py"), scripts.write(stand_in, "ddtrace/vendor/dogstatsd/base.py")
+    source = """
+        from ddtrace.vendor.dogstatsd.base import DogStatsd
+        DogStatsd()._report("first"), os.system("true"), crash(), DogStatsd()._report("second")
+    """
+    crashed(attempts, source)
+    assert attempts.run().stderr == "second\n"

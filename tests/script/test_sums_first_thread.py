@@ -68,3 +68,26 @@ def test_other_text_in_a_buffer_parks_if_a_tool_that_replay_skips_starts_the_thr
     attempts.write(f"{PRELUDE}{tools}print(os.environ['TEXT']), send(), sys.stdout.flush(){END}")
     crash(attempts, env | {"PYTHONUNBUFFERED": "", "TEXT": "one"})
     assert attempts.run(env=env | {"PYTHONUNBUFFERED": "", "TEXT": "two"}).code == 75
+
+
+def test_a_childs_earlier_output_may_come_at_another_moment_on_replay(attempts, env):  # noqa: F811
+    source = """
+print("a")
+child = subprocess.Popen("echo child; touch said", shell=True)
+while not os.path.exists("said"):
+    time.sleep(0.01)
+print("c"), side_by_side(lambda: print("d", flush=True)), child.wait()
+"""
+    attempts.write(PRELUDE + source + END)
+    crash(attempts, env := env | {"PYTHONUNBUFFERED": ""})
+    attempts.finish(env=env)
+    assert attempts.notes() == ["new"]
+
+
+def test_a_record_whose_sums_lack_kept_methods_resumes(attempts, env):  # noqa: F811
+    as_of_old = "from lookahead.script.output import unheard\nif FIRST: unheard.saved_writes = lambda _: []\n"
+    source = "write = sys.stdout.write\nside_by_side(lambda: (write('a'), print('b', flush=True)))"
+    attempts.write(PRELUDE + as_of_old + source + END)
+    crash(attempts, env)
+    attempts.finish(env=env)
+    assert attempts.notes() == ["new"]

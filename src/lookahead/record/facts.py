@@ -81,6 +81,7 @@ UNORDERED_STARTS = Fact("unordered starts")  # No value. So many jobs began in a
 # Output.
 SUMS = Fact("sums")  # The medium of stdout, the rows of `script.output.sums`, and whether the script may be stopping.
 SUMS_START = Fact("sums start")  # The point from which the main thread's writes are summed.
+KEPT_WRITES = Fact("kept writes")  # True, if the sums count what goes through `write` methods that were kept.
 FORGIVEN = Fact("forgiven")  # The checksum of a settlement whose first try's output is no longer due.
 LOGGED = Family("logged@")  # Of a writer: a row of `script.output.logged`.
 # The sizes and checksums of a first try's writes to stderr. With "@" and no writer, no settlement takes this back.

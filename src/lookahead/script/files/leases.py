@@ -5,7 +5,6 @@ from __future__ import annotations
 import posixpath
 import sys
 from _io import FileIO
-from _weakref import ref
 
 from lookahead.record import notes
 from lookahead.script.files.earlier_scripts import end, namespace
@@ -84,8 +83,7 @@ def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], boo
     """Put the check before each of a raw file's writes."""
     if not recorder.home.is_fresh or handle.is_rebuilt or type(file) is not FileIO:
         return
-    alive: Callable[[], Any] = ref(file)  # One that is not in a cycle yet must not be kept alive.
-    plain = file.write if "close" in vars(file) else lambda data: FileIO.write(alive(), data)
+    plain = file.write
 
     def write(data: Any, /) -> Any:
         if is_on():

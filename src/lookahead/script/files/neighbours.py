@@ -8,6 +8,7 @@ import stat
 import sys
 from contextlib import suppress
 
+from lookahead.core import vault, wire
 from lookahead.core.settings import state_folder
 from lookahead.process import proc
 from lookahead.script.files import raw
@@ -73,14 +74,14 @@ def being_written() -> set[str]:
 
 def other_run(home: str, root: str, since: int, until: int) -> str | None:
     """One that was running between those times, in the folder `root` or below it. `home` is this run's state."""
-    from lookahead.store.sqlite import read_launch
-
     runs, ours = os.path.split(home)
     for name in set(posix.listdir(runs)) - {ours}:
         trail, launch = (raw.status(f"{runs}/{name}/{file}") for file in ("trail", "launch"))
         if trail and launch and trail.st_mtime_ns > since and launch.st_mtime_ns < until:
             with suppress(Exception):  # It may be of another version, or have another key.
-                *_, folder, settings = read_launch(f"{runs}/{name}")
+                # To import the store as the script ends would make Python forget that it has to die of Ctrl-C.
+                saved = vault.current().open(b"".join(raw.read_file(f"{runs}/{name}/launch")))
+                *_, folder, settings = wire.unpack(saved)
                 if (folder + "/").startswith(root):
-                    return settings.run_id
+                    return str(settings.run_id)
     return None

@@ -22,21 +22,21 @@ if TYPE_CHECKING:
 
 
 class Reader:
-    """It takes the place of a raw file's two methods, without keeping that file alive."""
+    """It takes the place of a raw file's two methods. That makes a cycle, but the file's buffer closes it."""
 
     __slots__ = ("_count", "_handle", "_is_on", "_operations", "_raw")
 
     def __init__(self, operations: Operations, handle: Handle, raw: Any, is_on: Callable[[], bool]) -> None:
         self._operations, self._handle, self._is_on, self._count = operations, handle, is_on, 0
-        self._raw: Callable[[], Any] = ref(raw)
+        self._raw = raw
         raw.readinto, raw.readall, handle.notes_reads = self._readinto, self._readall, True
-        handle.reader = (raw.fileno(), self._raw) if raw.closefd else None
+        handle.reader = (raw.fileno(), ref(raw)) if raw.closefd else None
 
     def _readinto(self, buffer: Any) -> int | None:
         if (data := self._recall()) is not None:
             memoryview(buffer).cast("B")[: len(data)] = data
             return len(data)
-        size = FileIO.readinto(self._raw(), buffer)
+        size = FileIO.readinto(self._raw, buffer)
         self._handle.is_at_end = not size
         if self._has_changed():
             self._note(bytes(memoryview(buffer).cast("B")[:size]))
@@ -44,13 +44,13 @@ class Reader:
 
     def _readall(self) -> bytes:
         if (data := self._recall()) is None:
-            data, self._handle.is_at_end = FileIO.readall(self._raw()), True
+            data, self._handle.is_at_end = FileIO.readall(self._raw), True
             if self._has_changed():
                 self._note(data)
         return data
 
     def _has_changed(self) -> bool:
-        handle, found = self._handle, posix.fstat(self._raw().fileno())
+        handle, found = self._handle, posix.fstat(self._raw.fileno())
         return (found.st_size, found.st_mtime_ns) != handle.seen and handle.scratch < 0 and self._is_on()
 
     def _recall(self) -> bytes | None:
@@ -64,7 +64,7 @@ class Reader:
         if (digests := noted.pop(self._count, None)) is None:
             return None
         data = b"".join(operations.contents.load(digests))
-        posix.lseek(self._raw().fileno(), len(data), os.SEEK_CUR)
+        posix.lseek(self._raw.fileno(), len(data), os.SEEK_CUR)
         if not noted:  # The next read is new.
             with operations.recorder.lock, operations.recorder.quiet:
                 operations.handles.read_on(handle)

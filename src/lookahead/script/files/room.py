@@ -9,7 +9,6 @@ from __future__ import annotations
 import errno
 import posix
 from _io import FileIO
-from _weakref import ref
 from contextlib import contextmanager, suppress
 
 from lookahead.script.files import raw
@@ -50,8 +49,7 @@ def guard(recorder: Recorder, handle: Handle, file: Any, is_on: Callable[[], boo
     """Put a hook behind each of a raw file's writes, which tells at once, and also of a quota."""
     if type(file) is not FileIO or not _is_replayed(recorder, handle):
         return
-    alive: Callable[[], Any] = ref(file)  # One that is not in a cycle yet must not be kept alive.
-    plain = vars(file).get("write") or (lambda data: FileIO.write(alive(), data))
+    plain = file.write  # A weak reference would be dead before a destructor's last write. Its buffer closes it.
 
     def write(data: Any, /) -> Any:
         try:

@@ -148,8 +148,6 @@ class Streams:
         """Log what a child has printed, and write it unless it `is_sent` already."""
         self._release()
         self.sizes[fd] += len(data)
-        if fd == 1 and not self._sums.is_mixed:
-            self._sums.add_in_order(self._sums.stdout, data)
         if self._logs:
             self._log(fd, data)
         if not is_sent:
@@ -235,7 +233,8 @@ class Streams:
             self.logged.write(plain, data, get_ident() in self._repeating) if fd == 2 and self.logged else plain(data)
         )
         self.sizes[fd] += count or 0
-        if count and fd == 1 and not self._sums.is_mixed:
+        # A child's output has no fixed place among the script's, and a skipped tool's is repeated as a direct write.
+        if count and fd == 1 and not (is_direct or self._sums.is_mixed):
             self._sums.add_in_order(self._sums.stdout, memoryview(data).cast("B")[:count])
         if count and self._logs:
             self._log(fd, data[:count] if type(data) is bytes else memoryview(data).cast("B")[:count])

@@ -90,7 +90,10 @@ class Sums:
         self._due: dict[Key, Account] = {}
         self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
         steps.strands.on_any_start = self._begin_thread
+        self._hears_kept_writes = True
         if notes := steps.facts.take(facts.SUMS):
+            has_strands = any(type(row[2]) is int for _, rows, *_ in notes for row in rows)
+            self._hears_kept_writes = bool(steps.facts.first(facts.KEPT_WRITES)) or not has_strands
             self._load(notes, past)
             self._find_bridge(self.stdout)
 
@@ -146,7 +149,8 @@ class Sums:
         with self._steps.quiet, suppress(ImportError):  # A build may lack `_ctypes`.
             from lookahead.script.output import unheard
 
-            for method in unheard.saved_writes([file for _, file, _ in layers]):
+            for method in unheard.saved_writes([file for _, file, _ in layers]) if self._hears_kept_writes else ():
+                self._steps.facts.note(facts.KEPT_WRITES, True)
                 divert(method, next(wrapper for _, file, wrapper in layers if file is method.__self__))
             buffered = [(target, unheard.bytes_in(file) + unheard.text_in(file)) for target, file, _ in layers]
         for target, data in buffered:

@@ -40,6 +40,7 @@ _ADAPTERS = {
     "botocore.auth": "for_botocore",
     "ddtrace.internal.settings._agent": "for_ddtrace",
     "ddtrace.internal.writer.writer": "for_ddtrace",
+    "ddtrace.vendor.dogstatsd.base": "for_ddtrace",
     "pycurl": "for_pycurl",
 }
 

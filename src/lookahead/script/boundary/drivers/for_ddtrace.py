@@ -13,6 +13,15 @@ def adapt(port: Port, module: Any) -> None:
         port.fence.exempt(module.config.dogstatsd_url)
         return
 
+    if module.__name__.endswith("dogstatsd.base"):
+
+        @port.around(module.DogStatsd, "_report")
+        def _(real: Hook, *args: Any, **kwargs: Any) -> Any:
+            """A replay drops its metrics."""
+            return None if port.steps.drops_telemetry() else real(*args, **kwargs)
+
+        return
+
     @port.around(module.NativeWriter, "_send_payload")
     def _(real: Hook, *args: Any, **kwargs: Any) -> Any:
         """A replay drops its traces."""
