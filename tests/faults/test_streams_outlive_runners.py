@@ -1,4 +1,4 @@
-"""A runner dies in the middle of a model's stream, which its script has begun to use."""
+"""A node is lost while a gateway sends a script's requests, since they may be streams that the script uses."""
 
 import signal
 import threading
@@ -8,6 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from support.waiting import wait_until
+from transport.holding_server import HoldingServer
+
+from lookahead import Client
+from lookahead.store.base import Kind
 
 SCRIPT = """
 @tool(prefetch=True)
@@ -107,3 +111,60 @@ def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts
     start(model, prompts, "notify(word)")
     finish_after_runners_death(model)
     assert len(clustered.calls("notify")) == 3 and model.heard == prompts
+
+
+def test_a_printed_stream_is_finished_by_a_gateway_that_was_only_paused(own_cluster, start_sim, scripts):
+    (sim := start_sim()).script(["stall"], run="reader", tool="ask")
+    source = """
+import os, httpx
+from lookahead import tool
+
+@tool(prefetch=True)
+def lines():
+    body = {"model": "sim", "messages": [{"role": "user", "content": "streamed"}], "stream": True}
+    key = {"Authorization": "Bearer " + os.environ["AGENT_RUN"]}
+    url = os.environ["AGENT_URL"] + "/v1/chat/completions"
+    with httpx.stream("POST", url, json=body, headers=key, timeout=600) as it:
+        yield from filter(None, it.iter_lines())
+
+for line in lines():
+    print(line, flush=True)
+"""
+    with own_cluster("--runners=1", "--gateways=2") as cluster:
+        (client := Client(cluster.config)).submit(scripts.write(source), run_id="reader", env=sim.env("reader"))
+        wait_until(lambda: client.record("reader", [Kind.OUTPUT]).output[1])
+        [owner] = wait_until(
+            lambda: [it["name"] for it in client._backend._gateways.ask("nodes", "gateway") if it["running"]]
+        )
+        cluster.signal([owner], signal.SIGSTOP)
+        wait_until(lambda: len(client.record("reader", [Kind.PLACE]).places) > 1, 200)
+        cluster.signal([owner], signal.SIGCONT)
+        sim.release()
+        result = client.wait("reader")
+        assert result.code == 0 and result.stdout.endswith(b"data: [DONE]\n") and len(sim.log("reader")) == 1
+        answers = client.record("reader", [Kind.RESULT]).parts.values()
+        assert [b"".join(part.data for part in parts).split() for parts in answers if parts[0].head] == [
+            result.stdout.split()
+        ]
+
+
+def test_a_dead_runners_guesses_that_the_gateway_has_sent_are_hung_up_on(own_cluster, scripts):
+    source = """
+import sys, urllib.request
+from lookahead import tool
+
+@tool(prefetch=True, quota="model")
+def ask(name):
+    return urllib.request.urlopen(f"{sys.argv[1]}/hold/{name}", b"").read()
+
+for name in "needed", "guess":
+    ask(name)
+"""
+    with own_cluster("--runners=1", "--gateways=1", "--quota=model=10") as cluster, HoldingServer() as server:
+        Client(cluster.config).submit(scripts.write(source), [server.url])
+        assert server.awaits("hold/guess")
+        cluster.signal(cluster.named("runner"), signal.SIGKILL)
+        try:
+            wait_until(lambda: "hung-up/guess" in server.events, 100)
+        finally:
+            server.add("release/needed"), server.add("release/guess")

@@ -352,7 +352,12 @@ def retried():
         if not thread.is_alive():
             return attempt == 0
 
-jobs = [*map(pool.submit, [once, by_a_list, counted, retried])]
+async def in_a_task():
+    task = asyncio.create_task(asyncio.to_thread(work))
+    await asyncio.sleep(SECONDS)
+    return task.done()
+
+jobs = [*map(pool.submit, [once, by_a_list, counted, retried]), pool.submit(asyncio.run, in_a_task())]
 print(*(job.result() for job in jobs))
 """
 REPORTS = """
@@ -373,7 +378,7 @@ while True:
 """
 
 
-@pytest.mark.parametrize(("source", "words"), [(SLEEPERS, ["True"] * 4), (REPORTS, ["done"])], ids=["sleeps", "prints"])
+@pytest.mark.parametrize(("source", "words"), [(SLEEPERS, ["True"] * 5), (REPORTS, ["done"])], ids=["sleeps", "prints"])
 def test_neither_a_sleep_before_a_look_nor_a_loop_that_prints_counts_it(scripts, source, words):
     outcome, _ = run(scripts, IN_TURN + source)
     assert (outcome.code, outcome.stdout.split()) == (0, words), outcome.stderr

@@ -251,6 +251,8 @@ class Attempt:
         """The runner says that this attempt is over, or with no epoch, the runner is gone."""
         if epoch is None:
             self.stop(Cut(reason, 1))
+            for flight in self.session.flights:
+                flight.lose_runner()
         elif epoch == self._claim.epoch:
             self.stop(Cut(reason, 2 if blame else 0, final))
 
@@ -360,15 +362,18 @@ class Attempt:
             self.cut.set_result(cut)
 
     def give_up_calls(self) -> None:
-        """After `stop`, if nothing but the outcome of a side effect can be saved for the run any more."""
+        """After `stop`, if nothing can be saved for the run any more but outcomes, and streams for its next owner."""
+        has_ended = self.session.ended.done() and self.session.ended.result()
         for flight in list(self.session.flights):
-            if (call := flight.owner) and not flight.effect:
+            if (call := flight.owner) and not flight.effect and (has_ended or not self.session.is_owed(flight.key)):
                 call.give_up()
 
     async def answered(self) -> None:
         """After `stop`, wait until the calls that the script waited for are saved. Guesses may still be draining."""
         while self.has_calls:
             await self._wait_for_calls()
+        await self.session.flushed()
+        self.session.leave_streams()
         await self.session.flushed()
 
     async def idle(self) -> None:

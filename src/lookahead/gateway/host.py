@@ -260,6 +260,7 @@ class Host:
         session, job = attempt.session, owned.claim.job
         session.purse = Purse(self.tenancy.accounts.till(job.team), session, job.script)
         session.await_alone = partial(self._outcomes.await_alone, run)
+        session.await_stream = partial(self._outcomes.await_stream, run, epoch)
         attempt.try_out = partial(self._try_out, owned, attempt)
         stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))

@@ -6,12 +6,13 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NoReturn
 
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
+from lookahead.core.messages import Part
 from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
 from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.actors import Actors
@@ -28,6 +29,7 @@ PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at wo
 _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
+_LAST_OWNERS = 8
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
 
 
@@ -70,18 +72,31 @@ class Outcomes:
         sender = await self._queue.owner(run, epoch)
         places = Record(await self._store.rows(run, [Kind.PLACE])).places
         place = places.get(max((born for born in places if born <= epoch), default=0))
-        # Time is counted in answers from the store, so none passes while it is stalled.
-        waited = hopeless = 0.0
-        while hopeless < _NEWS_SECONDS:
+        async for _ in self._while_hopeful(run, lambda: self.actors.is_silent(sender) or self._runner_is_silent(place)):
             record = await self._read(run, key)
             if record.whole(key) or key not in record.intents:
                 return False
-            is_silent = self.actors.is_silent(sender) or self._runner_is_silent(place)
-            hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent)
+        return self.actors.is_silent(sender)
+
+    async def await_stream(self, run: str, epoch: int, key: str) -> list[Part]:
+        """Return a stream that an owner before this epoch has read to its end, or nothing once none of them will."""
+        senders = {await self._queue.owner(run, earlier) for earlier in range(epoch)[1:][-_LAST_OWNERS:]}
+        async for _ in self._while_hopeful(run, lambda: any(map(self.actors.is_silent, senders))):
+            rows = await self._store.rows(run, [Kind.LEFT], key)
+            if parts := Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key):
+                return parts
+        return []
+
+    async def _while_hopeful(self, run: str, is_silent: Callable[[], bool]) -> AsyncIterator[None]:
+        """Yield for each look at the store, for as long as a node that is at work or silent may add to it."""
+        # Time is counted in answers from the store, so none passes while it is stalled.
+        waited = hopeless = 0.0
+        while hopeless < _NEWS_SECONDS:
+            yield
+            hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent())
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
-        return self.actors.is_silent(sender)
 
     async def await_alone(self, run: str) -> bool:
         """Whether all of a run's scripts but the latest have ended, or do so in good time."""

@@ -26,9 +26,10 @@ class Kind(IntEnum):
     LOOSE = 10  # A `Loose` range of standard output. key: its end. number: its start.
     SETTLED = 11  # An operator has settled the run, so some of its output may be superseded. number: the epoch.
     WARNED = 12  # An operator was told that a script or a node had outlived this park. number: the epoch.
+    LEFT = 13  # One part of a stream that a gateway read to its end after it had lost the run, laid out like RESULT.
 
 
-UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE, Kind.WARNED, Kind.TIMELINE})
+UNFENCED = frozenset({Kind.OUTCOME, Kind.UNSENT, Kind.GONE, Kind.WARNED, Kind.TIMELINE, Kind.LEFT})
 """The epoch does not fence the network, so what became of an intent or a script is accepted from an earlier one.
 
 So is the timeline, since a call that ends after its attempt is still paid for. Each epoch has its own rows of it.

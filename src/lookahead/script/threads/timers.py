@@ -13,7 +13,7 @@ from time import monotonic
 from zlib import crc32
 
 from lookahead.process.origin import is_users, place, users_frame
-from lookahead.script.boundary import awaited, stalls
+from lookahead.script.boundary import awaited, held_sleeps, stalls
 from lookahead.script.patches import wrap
 from lookahead.script.threads import library_timeouts, task_slots
 from lookahead.transport import in_own_transport
@@ -67,6 +67,9 @@ def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, ki
         is_new = not (maker or steps.detached or scope.is_unrecorded)  # Records before format 3 lack these.
         maker = _maker(sys._getframe(2), False, _GO_BETWEENS) if is_new else maker
         seconds = when - loop.time()
+        may_be_held = maker == "sleep" and not is_new and gateway.may_hold_up and strand.is_task
+        if may_be_held and not _is_only_a_sleep(strand.made()) and (sleeper := users_frame()):
+            call_at = partial(_with_pauses, held_sleeps.pauses(gateway, strand, sleeper, seconds), call_at)
         if maker and callable(callback):
             number = strand.next("timer" if is_new else "sleep", scope.number, False)
             wait = scope.number, strand.name, *["timer"] * is_new, number
@@ -125,6 +128,19 @@ def _unless_stalled(
 ) -> Any:
     seconds, act = max(0.0, when - loop.time()), partial(callback, *args)
     fire = partial(stalls.go_off, gateway, loop, seconds, lambda: handle.cancelled(), act, setter, stalls.place())
+    handle: Any = call_at(loop, when, fire, context=context)
+    return handle
+
+
+def _with_pauses(pauses: Generator[float], call_at: Any, loop: Any, when: float, ring: Any, *, context: Any) -> Any:
+    def fire() -> None:
+        if handle.cancelled():
+            pauses.close()
+        elif more := next(pauses, 0):
+            loop.call_later(more, fire)
+        else:
+            ring()
+
     handle: Any = call_at(loop, when, fire, context=context)
     return handle
 
