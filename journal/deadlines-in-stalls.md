@@ -52,3 +52,8 @@ The second parked in each of its three rounds. Both have the shape of a retry, s
 No fix was built for either. A doubt for each append whose sum is not saved would park scripts that only append to their own files.
 Once the gateways' disks are lost with the store's, nothing says which rows had begun, so every row that is left would have to park.
 A test that only removed the gateway's folder before a restore ran no row twice, so that entry still has none.
+
+## A timeout around a command or a computation
+
+A stall holds these too, if any call is in flight. To hold only the timers of jobs that have a call of their own was weighed, and not built. A job may wait for another thread's answer by
+a plain variable, and a command by a pipe or a file, and neither shows. Such a job would time out only because of the stall, and its retry could repeat a side effect.

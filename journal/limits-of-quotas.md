@@ -11,6 +11,9 @@ The rows below are arguments. Each assumes that a server never gets more than it
 | A call that nobody watches outlasts its slot | The reverse: any finite rest is too short for some call, and an endless one loses the slot. |
 | A model that reasons unannounced passes the limit on waste | Its first bill comes with its first answer. Only waiting for that answer, before any guess of any run, would bound it. |
 | An idle generator's command passes the quota | Its reader may be waiting for the call that wants the slot. One of the two promises has to give, and a hang is worse. |
+| A node that is paused just as it writes sends late | The check of its lease and the write are two steps, and a pause can fall between any two. Only the server could refuse the late request, and it knows of no lease. |
+| A gateway that is cut off with its runner sends for a run that has moved | Both nodes see just what they would in a stall of the store. To stop sooner stops every call in every failover, and any finite lease leaves its own length. |
+| A lookup behind a side effect or a wait is sent again | A copy from before the write may be stale, so it has to be dropped. To send none is to guess past no branch that may write. Promise 1 allows the extra copies. |
 
 A page with status 200 that says "busy" is like these: a server may give the same bytes as its true answer, so only never keeping a guess rules it out.
 

@@ -20,3 +20,12 @@ Of the ten scripts, four now give Python's result and six park. None parked befo
 - A failure that does not look like load, such as a page with status 200, cannot be told from an answer.
 - A library that itself loops over equal side effects and skips failures would pass for retrying.
 - Separate `lookahead run` commands do not know of each other's guesses, and a worker process's failures are not judged.
+
+## A side effect's bare 500, or its lost connection
+
+Take two servers. One fails a request if it has too many, and the other fails its first order whatever else it has. With guesses beside that order, both send the same bytes.
+Under Python the first succeeds and the second fails. So any rule gives a wrong answer at the first or parks at the second, unless no guess is ever beside a side effect, which
+would make a needed call wait for guesses.
+
+[A patch](park-at-any-failure.patch) parks. A script that searches and orders, and tries a failed order again, then parked in 3 of 3 runs at the second server. Without the patch it gave
+Python's output in all three. On a busy cluster some run nearly always has a guess at a shared server, so each such failure there would need an operator, and promise 2 says that the script gets it. The patch was left out.

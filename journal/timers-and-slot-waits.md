@@ -37,6 +37,12 @@ a rate, kept a cache or took a distant limit from a function. With rules for tho
 A model that tested it then parked four more, with a latency kept in a record or a limit that could not be worked out. Such a limit is now taken as not reached, and
 a reading is followed only through arithmetic. It also had a loop over items taken for a heartbeat, and a spinner's sleep taken for a canceller's. Both are mended.
 
-What is left has no comparison to find. `sleep(2); print(job.done())` is a deadline or a progress line by its author's intent alone, and to hold or park
-it would stop every such line. A deadline that is renewed after it passes looks like a throttle. For these, `overdue.py` parks a second try after a wait for
+`sleep(2); print(job.done())` has no comparison to find, but it can be [held](bugs/sleep-counts-slot-waits.md): as a deadline or as a progress line, it then prints what Python would.
+It cannot be held behind a call of the script's own that stays at its server, since that call may end only after the look.
+
+No one rule for clocks and sleeps can replace these cases. In `until = now() + 60; ask(); if now() > until: act()`, let `ask` wait two minutes for a slot. If `act` gives up, only a clock without
+that wait gives Python's result. If `act` renews a token, only the true clock does, since the server's has run on. The two scripts are the same up to the reading. A park is safe for both, and is the first version above.
+A loop of `sleep(1); act()` is the same pair, with a count of tries or a lease.
+
+A deadline that is renewed after it passes looks like a throttle. For such deadlines, `overdue.py` parks a second try after a wait for
 a slot if it equals the first, since a main thread that calls a model beside a pool has the same shape as a retry with other arguments.

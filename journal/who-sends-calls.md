@@ -107,7 +107,16 @@ In one run of `faults_at_peak runner 90 12` on a shared machine, a lost runner's
 A server sends the rest of an answer down one connection, which ends on one machine. The providers' usual streams cannot be taken up on another, and a second
 request gives other words. So the loss of that machine parks a script that has used the start. A second runner as the sender would pass both tests, of the gateway's
 death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway is chosen now, since the loss that
-has to be survived is that of 2,000 runners at once. A stream on a gateway that is only paused is not lost, and fetching its rest later was not tried.
+has to be survived is that of 2,000 runners at once. A stream on a gateway that is only paused or cut off is not lost, and [its rest is now fetched](bugs/paused-gateway-cuts-printed-stream.md).
+
+`test_cut_short.py` has two tests whose scripts print the same stream. One kills every gateway, the other every runner, and both want the first answer's rest. The sender is chosen before the kill,
+so no rule passes both while a gateway or a runner holds the connection. These other ways were ruled out by reasoning:
+
+| Way | Fault |
+|---|---|
+| If only output followed, supersede it and ask again | That asks again for a consumed result, against promise 3. It is `settle --not-done` with no operator, and the test of a waiting submit that has missed a settlement shows the result: the reader has the first words, and fails. |
+| Give a script no word before the last has come | It ends streaming, and a script that leaves a stream early would wait for all of it. |
+| Hold connections in a process beside the node | It passes tests that kill processes, and still dies with its machine. |
 
 ## Keeping output back lost it
 
