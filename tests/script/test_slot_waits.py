@@ -330,6 +330,11 @@ def once():
     time.sleep(SECONDS)
     return job.done()
 
+def several():
+    jobs = {"last": [pool.submit(work)]}
+    time.sleep(SECONDS)
+    return all(job.done() for job in jobs["last"])
+
 def by_a_list():
     got = []
     threading.Thread(target=lambda: got.append(work())).start()
@@ -357,7 +362,7 @@ async def in_a_task():
     await asyncio.sleep(SECONDS)
     return task.done()
 
-jobs = [*map(pool.submit, [once, by_a_list, counted, retried]), pool.submit(asyncio.run, in_a_task())]
+jobs = [*map(pool.submit, [once, several, by_a_list, counted, retried]), pool.submit(asyncio.run, in_a_task())]
 print(*(job.result() for job in jobs))
 """
 REPORTS = """
@@ -378,7 +383,7 @@ while True:
 """
 
 
-@pytest.mark.parametrize(("source", "words"), [(SLEEPERS, ["True"] * 5), (REPORTS, ["done"])], ids=["sleeps", "prints"])
+@pytest.mark.parametrize(("source", "words"), [(SLEEPERS, ["True"] * 6), (REPORTS, ["done"])], ids=["sleeps", "prints"])
 def test_neither_a_sleep_before_a_look_nor_a_loop_that_prints_counts_it(scripts, source, words):
     outcome, _ = run(scripts, IN_TURN + source)
     assert (outcome.code, outcome.stdout.split()) == (0, words), outcome.stderr

@@ -6,6 +6,7 @@ It is one if the script next looks at something that a delayed call may have mad
 from __future__ import annotations
 
 from functools import reduce
+from gc import get_referents
 from time import monotonic
 
 from lookahead.core.messages import LEAST_DELAY, UNDER_WAY
@@ -76,7 +77,12 @@ def _may_be_late(gateway: stalls.Gateway, sleeper: Strand, frame: FrameType, cal
     with gateway.steps.quiet:
         from lookahead.script.boundary import wakers
 
-        return any(
-            ((job := strands.of(each)) and job.name in makers) or wakers.may_be_late(each, late, strands, waiter)
-            for each in _looked_at(gateway, frame)
+        subjects = _looked_at(gateway, frame)
+        jobs = filter(None, map(strands.of, (*subjects, *(items := _items_of(subjects)), *_items_of(items))))
+        return any(job.name in makers for job in jobs) or any(
+            wakers.may_be_late(each, late, strands, waiter) for each in subjects
         )
+
+
+def _items_of(things: list[object]) -> list[object]:
+    return get_referents(*(each for each in things if issubclass(type(each), (dict, list, set, tuple))))

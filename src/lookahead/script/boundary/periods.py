@@ -16,7 +16,7 @@ from lookahead.script.boundary import flow
 
 _RETURNING = "wait", "join", "acquire", "poll"  # Other waits raise as they run out.
 _OUTPUT = "print", "stdout", "stderr", *(name for name in flow.CHORES if name != "sleep")
-_LOOKS = "cancel cancelled done empty get_nowait is_alive is_set qsize ready result running".split()
+_LOOKS = "cancel cancelled done empty get_nowait is_alive is_set items qsize ready result running values".split()
 _PLAIN = "all any bool count float int len list max min monotonic now range round sleep sorted str sum time".split()
 
 
