@@ -19,7 +19,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 39 | The monotonic clock passes the seal | not repeated for unmarked work; fixed for `pure=True` | [pure_work_reads_monotonic_clock](bugs/pure_work_reads_monotonic_clock.md) |
 | script 5, cluster 28 | A retry after a timeout is sent | within the brief | It is a new occurrence, as under Python |
 | script 6 | An early result misses another's change | within the brief | The promise is equality with a run in which each call gave its recorded result |
-| script 7, cluster 30 | A stall draws out a timeout around a command or computation | not tried | still in docs/promises.md 1 |
+| script 7, cluster 30 | A stall draws out a timeout around a command or computation | open; a fix was weighed and not built | [deadlines-in-stalls](deadlines-in-stalls.md#a-timeout-around-a-command-or-a-computation) |
 | script 8 | C code repeats changes in a local run's folder, $TMPDIR, ~/.cache | fixed for a consumed file in the run's folder (park); rest open, now a known issue | journal/watching-c-code.md; xfail in test_files_still_open.py |
 | script 9 | The runtime shows | open | [stand_ins_show](bugs/stand_ins_show.md) |
 | script 11 | A held destructor hangs the exit | fixed | [held_destructor_hangs_exit](bugs/held_destructor_hangs_exit.md) |
