@@ -34,9 +34,7 @@ def run(lab, text):
         links = [one for process in (runner, *runner.children(True)) for one in process.net_connections()]
         own = ", ".join(str(one.laddr.port) for one in links if one.raddr and one.raddr.port == port)
         rules = f"tcp sport {{{own}}} drop; tcp dport {{{own}}} drop; tcp dport {port} tcp flags syn drop;"
-        subprocess.run(
-            ["nft", f"table inet cut {{ chain lose {{ type filter hook input priority 0; {rules} }}; }}"], check=True
-        )
+        subprocess.run(["nft", f"table inet cut {{ chain lose {{ type filter hook input priority 0; {rules} }}; }}"], check=True)
 
     if not CONTROL:
         cluster.server.hooks["run", "plan"] = threading.Timer(1, cut).start
@@ -48,9 +46,7 @@ def run(lab, text):
 def claims(lab):
     db = lab.postgres()
     db.execute("create table jobs as select id, null::text as answer from generate_series(1, 3) id")
-    got = run(
-        lab,
-        f"""
+    got = run(lab, f"""
         import psycopg, time
 
         db = psycopg.connect("{lab.env["DSN"]}")
@@ -61,21 +57,15 @@ def claims(lab):
             db.execute("update jobs set answer = %s where id = %s", (ask(job[0]), job[0]))
             db.commit()
         print("all jobs are done")
-    """,
-    )
+    """)
     left = db.execute("select id from jobs where answer is null").fetchall()
-    return got.code == PARKED or (got.code, left) == (
-        0,
-        [],
-    ), f"expected no job left, or a park; got {got[:2]} and left {left}"
+    return got.code == PARKED or (got.code, left) == (0, []), f"expected no job left, or a park; got {got[:2]} and left {left}"
 
 
 def inserts(lab):
     sql = lab.mariadb()
     sql("create table notes(note text) engine = MyISAM")
-    got = run(
-        lab,
-        f"""
+    got = run(lab, f"""
         import pymysql, time
 
         db = pymysql.connect(host="127.0.0.1", port={lab.env["DB_PORT"]}, user="root", database="shop")
@@ -83,8 +73,7 @@ def inserts(lab):
         time.sleep(2.5)
         db.cursor().execute("insert into notes values (%s)", [note])
         db.commit()
-    """,
-    )
+    """)
     rows = sql("select * from notes")
     return len(rows) == 1, f"expected one row; got exit {got.code} and {rows}"
 

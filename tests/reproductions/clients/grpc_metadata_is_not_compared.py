@@ -32,10 +32,7 @@ def check(lab):
         print(invoices["ann"], invoices["bob"])
     """)
     lab.env["ACCOUNTS"] = "ann bob"
-    got, wanted = (
-        lab.crash_and_resume(lambda: lab.env.update(ACCOUNTS="bob ann")),
-        (0, "b'invoice of ann' b'invoice of bob'"),
-    )
+    got, wanted = lab.crash_and_resume(lambda: lab.env.update(ACCOUNTS="bob ann")), (0, "b'invoice of ann' b'invoice of bob'")
     return got == wanted or got[0] == PARKED, f"expected {wanted}, or a park; got {got}, and calls for {closed}"
 
 

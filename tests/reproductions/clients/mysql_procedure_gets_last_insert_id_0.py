@@ -31,10 +31,7 @@ def check(lab):
     """)
     code, _ = lab.crash_and_resume()
     rows, wanted = sql("select * from notes"), [(41, "fine")]
-    return (code, rows) in (
-        (0, wanted),
-        (PARKED, []),
-    ), f"expected notes {wanted}, or a park; got exit {code} and {rows}"
+    return (code, rows) in ((0, wanted), (PARKED, [])), f"expected notes {wanted}, or a park; got exit {code} and {rows}"
 
 
 main(check)

@@ -26,10 +26,7 @@ def check(lab):
             print(smtp.data(text))
     """)
     code, _ = lab.crash_and_resume()
-    return (code, len(delivered)) in (
-        (0, 2),
-        (PARKED, 1),
-    ), f"expected two mails, or a park; got exit {code} and {delivered}"
+    return (code, len(delivered)) in ((0, 2), (PARKED, 1)), f"expected two mails, or a park; got exit {code} and {delivered}"
 
 
 main(check)

@@ -33,10 +33,7 @@ def check(lab):
     """)
     code, _ = lab.crash_and_resume()
     rows, wanted = db.execute("select * from events").fetchall(), [(1, "summed up")]
-    return (code, rows) in (
-        (0, wanted),
-        (PARKED, []),
-    ), f"expected events {wanted}, or a park; got exit {code} and {rows}"
+    return (code, rows) in ((0, wanted), (PARKED, [])), f"expected events {wanted}, or a park; got exit {code} and {rows}"
 
 
 main(check)

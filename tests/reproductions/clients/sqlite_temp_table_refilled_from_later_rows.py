@@ -37,10 +37,7 @@ def check(lab):
     code, out = lab.crash_and_resume(meanwhile=lambda: sql("insert into inbox values (2, 'second')"))
     left = [number for (number,) in sql("select id from inbox")]
     is_right = (code, left) in ((0, [2]), (PARKED, [1, 2]))
-    return (
-        is_right,
-        f"expected mail 2 to stay in the inbox, or a park; got exit {code}, output {out!r} and inbox {left}",
-    )
+    return is_right, f"expected mail 2 to stay in the inbox, or a park; got exit {code}, output {out!r} and inbox {left}"
 
 
 main(check)

@@ -23,7 +23,5 @@ side.env[NAME] = "reports/february.csv"
 got = side.run().end()
 if got.code not in (0, PARKED):
     broken(f"the resume failed: {got}")
-lost = [
-    one for one in got.effects if one.startswith("/delete") and one.replace("/delete", "/archive") not in got.effects
-]
+lost = [one for one in got.effects if one.startswith("/delete") and one.replace("/delete", "/archive") not in got.effects]
 verdict(lost, "a park, or that only what was archived is deleted", f"{got.effects} with exit code {got.code}")

@@ -12,7 +12,6 @@ Needs: lookahead[cluster], PostgreSQL, etcd; root, unshare, mkfs.ext4 and loop d
 
 The control stops no runner.
 """
-
 import signal
 import subprocess
 import time
@@ -38,9 +37,7 @@ def give_own_disk(cluster, runner):
     line = 'mount -o loop "$0" "$1" && shift && exec "$@"'
     words = disk, cluster.folder / "runs", LOOKAHEAD, "cluster", "node", runner, "--dir", cluster.dir
     with open(log, "w") as out:
-        node = subprocess.Popen(
-            ["unshare", "--mount", "sh", "-c", line, *words], stdout=out, stderr=out, env=cluster.env
-        )
+        node = subprocess.Popen(["unshare", "--mount", "sh", "-c", line, *words], stdout=out, stderr=out, env=cluster.env)
     cluster.own.append(node)
     until(lambda: "connected to" in log.read_text(), 40, f"{runner} to start")
     return node
@@ -61,10 +58,7 @@ def check():
     if got.code not in (0, 75):
         raise Broken(got.err)
     wrong = [effect for effect in got.effects if effect.split()[0] != effect.split()[-1]]
-    return (
-        bool(wrong),
-        f"expected each of 8 tickets to get its own answer, or a park; got exit {got.code} and {len(wrong)} wrong: {wrong[:2]}",
-    )
+    return bool(wrong), f"expected each of 8 tickets to get its own answer, or a park; got exit {got.code} and {len(wrong)} wrong: {wrong[:2]}"
 
 
 main(check)

@@ -13,7 +13,6 @@ Needs: lookahead[cluster], PostgreSQL, etcd.
 
 The control stops no runner.
 """
-
 import signal
 import threading
 import time
@@ -48,9 +47,7 @@ def check():
     if failed := [one for one in (plain, *results) if one.code]:
         raise Broken(f"a run failed: {failed[0]}")
     wrong = [count for one in results if (count := one.err.count("was skipped\n")) != 100]
-    return bool(
-        wrong
-    ), f"expected 100 lines on standard error from each of {len(RUNS)} runs; {len(wrong)} gave others: {wrong}"
+    return bool(wrong), f"expected 100 lines on standard error from each of {len(RUNS)} runs; {len(wrong)} gave others: {wrong}"
 
 
 main(check)

@@ -13,7 +13,6 @@ Needs: lookahead[cluster], PostgreSQL, etcd.
 
 The control stops no runner.
 """
-
 import signal
 
 from common import main, moved_once

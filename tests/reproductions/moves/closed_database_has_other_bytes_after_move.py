@@ -7,18 +7,13 @@ its counters, and put back through SQLite's backup, which writes other counters 
 Fix: in Saver._fold_databases, use an image only while the inode is in `opened.all`. Else save the plain bytes.
 (It should also end the false "was not saved: at most 16 GiB" park when a command overwrites such a file with other data.)
 """
-
 from moves import *
 
-SOURCE = (
-    r"""
+SOURCE = r'''
 d = sqlite3.connect("d"); d.execute("create table t(n)"); d.close()
 Path("load.py").write_text("import sqlite3\nd = sqlite3.connect('d', isolation_level=None)\nfor i in range(5): d.execute('insert into t values(1)')")
 sh(sys.executable + " load.py; sha256sum d > sums")
-"""
-    + "move(1)" * (not CONTROL)
-    + '\nsay("sha256sum -c sums")'
-)
+''' + "move(1)" * (not CONTROL) + '\nsay("sha256sum -c sums")'
 
 
 def check(folder):

@@ -11,16 +11,12 @@ back for another thread, and `finish` does not take it back at exit 0.
 Fix: take all cuts back at exit 0; take a thread's back once main has made a side effect since; and let a command's
 exit 0 stand if no handler raised and the signal cannot have reached the command.
 """
-
 from moves import *
 
-HEAD = (
-    PRE
-    + """import signal, posix
+HEAD = PRE + '''import signal, posix
 stop, C = [], "touch began; sleep 2; echo result"
 signal.signal(signal.SIGHUP, lambda *_: None), signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
-"""
-)
+'''
 POOL = 'with ThreadPoolExecutor() as p: print(p.submit(sh, C).result())\npost("b"), post("c")\n'
 CASES = {
     "finished": (1, POOL),

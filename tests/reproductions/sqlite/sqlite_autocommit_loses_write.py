@@ -38,9 +38,7 @@ SCRIPT = f"""
 def check():
     with World() as world:
         plain, resumed = plain_then_resumed(world, other_python("3.13", world), SCRIPT)
-        is_right = (resumed.returncode, resumed.stdout) == (0, plain.stdout) or (
-            resumed.returncode == PARKED and not CONTROL
-        )
+        is_right = (resumed.returncode, resumed.stdout) == (0, plain.stdout) or (resumed.returncode == PARKED and not CONTROL)
         return is_right, plain.stdout.strip(), f"{resumed.stdout.strip()}, exit {resumed.returncode}"
 
 

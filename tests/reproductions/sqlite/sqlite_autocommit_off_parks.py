@@ -36,11 +36,7 @@ def check():
     with World() as world:
         plain, resumed = plain_then_resumed(world, other_python("3.13", world), SCRIPT)
         said = resumed.stderr.partition("lookahead: ")[2][:220]
-        return (
-            (resumed.returncode, resumed.stdout) == (0, plain.stdout),
-            plain.stdout.strip(),
-            f"{resumed.stdout.strip()!r}, exit {resumed.returncode} {said!r}",
-        )
+        return (resumed.returncode, resumed.stdout) == (0, plain.stdout), plain.stdout.strip(), f"{resumed.stdout.strip()!r}, exit {resumed.returncode} {said!r}"
 
 
 main(check)

@@ -38,11 +38,7 @@ def check():
     with World() as world:
         plain, resumed = plain_then_resumed(world, BIN, SCRIPT)
         said = resumed.stderr.partition("lookahead: ")[2][:160]
-        return (
-            (resumed.returncode, resumed.stdout) == (0, plain.stdout),
-            plain.stdout.strip(),
-            f"{resumed.stdout.strip()!r}, exit {resumed.returncode} {said!r}",
-        )
+        return (resumed.returncode, resumed.stdout) == (0, plain.stdout), plain.stdout.strip(), f"{resumed.stdout.strip()!r}, exit {resumed.returncode} {said!r}"
 
 
 main(check)

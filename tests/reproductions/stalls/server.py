@@ -2,7 +2,6 @@
 
 A request says how long it takes: `x-seconds`, or `~1.5~` in its prompt. Unless cancellable, a hang-up ends no model call.
 """
-
 import asyncio, json, os, re, sys, time
 from aiohttp import web
 
@@ -38,10 +37,7 @@ def seconds_of(request, text=""):
 
 async def chat(request):
     body = await request.json()
-    prompt, words = (
-        body["messages"][-1]["content"],
-        [os.urandom(3).hex() for _ in range(8 if body.get("stream") else 2)],
-    )
+    prompt, words = body["messages"][-1]["content"], [os.urandom(3).hex() for _ in range(8 if body.get("stream") else 2)]
     answer, seconds, is_there = " ".join(words), seconds_of(request, prompt), True
     number = begin(request, "model", arg=prompt, answer=answer, seconds=seconds)
     head = {"id": f"c{number}", "created": 1, "model": "m"}
@@ -55,16 +51,11 @@ async def chat(request):
             is_there = await work(request, seconds / len(words), CANCELLABLE)
             if not is_there and CANCELLABLE:
                 break
-            chunk = head | {
-                "object": "chat.completion.chunk",
-                "choices": [{"index": 0, "delta": {"content": " " * bool(n) + word}}],
-            }
+            chunk = head | {"object": "chat.completion.chunk", "choices": [{"index": 0, "delta": {"content": " " * bool(n) + word}}]}
             chunk |= {"usage": USAGE} if n == len(words) - 1 else {}
             try:
                 await response.prepare(request)
-                await response.write(
-                    f"data: {json.dumps(chunk)}\n\n".encode() + b"data: [DONE]\n\n" * (n == len(words) - 1)
-                )
+                await response.write(f"data: {json.dumps(chunk)}\n\n".encode() + b"data: [DONE]\n\n" * (n == len(words) - 1))
             except ConnectionError:
                 is_there = False
         return response
@@ -117,16 +108,6 @@ async def look_up(request):
 
 
 app = web.Application(client_max_size=1 << 26)
-app.add_routes(
-    [
-        web.post("/v1/chat/completions", chat),
-        web.get("/search", search),
-        web.get("/blob", blob),
-        web.get("/kv/{key}", read),
-        web.put("/kv/{key}", effect),
-        web.post("/effect", effect),
-        web.get("/operator", look_up),
-        web.post("/hook", hook),
-    ]
-)
+app.add_routes([web.post("/v1/chat/completions", chat), web.get("/search", search), web.get("/blob", blob), web.get("/kv/{key}", read),
+                web.put("/kv/{key}", effect), web.post("/effect", effect), web.get("/operator", look_up), web.post("/hook", hook)])
 web.run_app(app, host=HOST, port=int(PORT), print=None, access_log=None, handler_cancellation=False, backlog=1024)

@@ -10,19 +10,18 @@ Cause: script/files/withdrawn.py, `as_clean_up`, takes back only appends through
 Fix: note each open file's size at the withdrawn point, and take back from there, or park. Writes of a step that is made again are always new.
 Needs: root, iproute2, curl, lookahead[cluster]. About 40 s.
 """
-
 from common import CONTROL, HarnessError, conclude, until
 
-SCRIPT = """
+SCRIPT = '''
 with open(sys.argv[3], "a") as file:
     for word in stream(f"{RUN} write ~7~"):
         print(word.strip(), file=file, flush=True)
-"""
-EACH_TIME = """
+'''
+EACH_TIME = '''
 for word in stream(f"{RUN} write ~7~"):
     with open(sys.argv[3], "a") as file:
         print(word.strip(), file=file)
-"""
+'''
 
 
 def test(cluster):
@@ -32,14 +31,8 @@ def test(cluster):
     cluster.machines[sender := cluster.sender("model", "a write")].kill(), cluster.start(sender)
     if cluster.client.wait("a").code == 75 and cluster.do("settle", "a", "--not-done").returncode:
         raise HarnessError("the settlement was refused")
-    code, answers, text = (
-        cluster.client.wait("a").code,
-        [each["answer"] for each in cluster.requests("model")],
-        " ".join(path.read_text().split()),
-    )
-    return code != 75 and text != answers[
-        -1
-    ], f"expected the last of {answers} in the file, or a park; got {text!r} and exit code {code}"
+    code, answers, text = cluster.client.wait("a").code, [each["answer"] for each in cluster.requests("model")], " ".join(path.read_text().split())
+    return code != 75 and text != answers[-1], f"expected the last of {answers} in the file, or a park; got {text!r} and exit code {code}"
 
 
 conclude(test)

@@ -9,11 +9,10 @@ Fix: when a statement fails with SQLITE_BUSY, ask `stalls.time_owed`, and try ag
     runs at other gateways, also make that save before the transaction's first write.
 Needs: root, iproute2, curl, lookahead[cluster]. About 50 s.
 """
-
 import signal, sqlite3, time
 from common import CONTROL, conclude
 
-SCRIPT = """
+SCRIPT = '''
 import sqlite3
 db = sqlite3.connect(sys.argv[3])
 for page in range(25):
@@ -21,7 +20,7 @@ for page in range(25):
     time.sleep(0.3)
     with db:
         db.executemany("INSERT INTO found VALUES (?)", [[RUN]] * 20000)
-"""
+'''
 
 
 def test(cluster):
@@ -32,9 +31,7 @@ def test(cluster):
     [each.signal(signal.SIGSTOP) for each in stores], time.sleep(9), [each.signal(signal.SIGCONT) for each in stores]
     ends = [(result.code, result.stderr.decode().strip()[-18:]) for result in map(cluster.client.wait, runs)]
     [(rows,)] = db.execute("SELECT count(*) FROM found")
-    return rows != 2_000_000 or any(
-        code for code, _ in ends
-    ), f"expected four exits with 0 and 2000000 rows; got {ends} and {rows}"
+    return rows != 2_000_000 or any(code for code, _ in ends), f"expected four exits with 0 and 2000000 rows; got {ends} and {rows}"
 
 
 conclude(test)

@@ -25,9 +25,7 @@ def ordinary_lookahead(folder):
         os.chown(place, 65534, 65534)
     command = Path(folder, "lookahead")
     settings = f"HOME={folder}/home TMPDIR={folder}/tmp PATH=/usr/local/bin:/usr/bin:/bin"
-    command.write_text(
-        f'#!/bin/sh\ncd /\nexec {" ".join(NOBODY)} env {settings} {folder}/venv/bin/python -P -m lookahead "$@"\n'
-    )
+    command.write_text(f'#!/bin/sh\ncd /\nexec {" ".join(NOBODY)} env {settings} {folder}/venv/bin/python -P -m lookahead "$@"\n')
     command.chmod(0o755)
     must(run(command, "--version"))
     return str(command)

@@ -45,9 +45,7 @@ def check(folder):
     answered.set()
     done = run(*words)
     got = done.returncode, log.read_text()
-    return got != (0, "paid\nok\n") and got[
-        0
-    ] != 75, f"expected exit 0 and two lines, or a park; got {got}, {done.stderr.splitlines()[-1:]}"
+    return got != (0, "paid\nok\n") and got[0] != 75, f"expected exit 0 and two lines, or a park; got {got}, {done.stderr.splitlines()[-1:]}"
 
 
 main(check)

@@ -35,11 +35,7 @@ def check(folder):
     agent.with_name("answers").mkdir()
     agent.with_name("answers").joinpath("all.txt").write_text("41\n")
     with Cluster(folder, program=ordinary_lookahead(folder)) as cluster:
-        must(
-            cluster.ask(
-                "submit", "--run-id", "r", "--sequential", "--prefetch", f"GET {server.url}/grade", agent, server.url
-            )
-        )
+        must(cluster.ask("submit", "--run-id", "r", "--sequential", "--prefetch", f"GET {server.url}/grade", agent, server.url))
         until(lambda: server.count("/grade"), 60, "the call")
         time.sleep(1)
         if not CONTROL:
