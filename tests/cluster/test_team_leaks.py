@@ -1,22 +1,27 @@
 """What a team must not reach through a gateway, and tokens that a restore must not bring back."""
 
+import asyncio
 import socket
 from contextlib import closing, nullcontext
 from functools import partial
+from io import FileIO
 
 import pytest
 from support.clusters import primary
 from support.replicas import Replicas
+from support.stores import joined
 from support.teams import Team
 
 from lookahead.cluster import layout
 from lookahead.cluster.backup import backup, restore
+from lookahead.cluster.backup import load as load_dump
 from lookahead.core.addresses import TEAM_NETWORKS, is_open_to_teams, opened_to_teams
 from lookahead.core.callers import hash_of
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.gateway.callbacks import may_call_back
 from lookahead.store.schema import Schema
+from lookahead.store.teams import Teams
 from lookahead.transport.http1 import Server
 from lookahead.upstream import dialer
 
@@ -56,6 +61,26 @@ def test_a_restored_token_is_valid_only_if_the_replaced_store_had_it_valid(tmp_p
         replicas.sql("DROP SCHEMA lookahead CASCADE", store)
         restore(config, file, True)
         assert not replicas.sql("SELECT id FROM tokens WHERE revoked IS NULL", store)
+
+
+def test_a_whole_restore_brings_back_the_tokens_that_a_partial_one_doubted(tmp_path):
+    with closing(Replicas()) as replicas:
+        store, file = replicas.new_database(), tmp_path / "store.backup"
+        config = layout.create(tmp_path / "cluster", postgres=replicas.conninfo(store))
+        replicas.sql(Schema().program, store)
+        replicas.sql("INSERT INTO tokens SELECT unnest('{kept,revoked}'::text[]), '', 'runner'", store)
+        backup(config, file)
+        replicas.sql("DROP SCHEMA lookahead CASCADE", store)
+        restore(config, file, True)
+
+        async def revoke():
+            async with joined(replicas.conninfo(store)) as gateway:
+                await Teams(gateway.primary, None).revoke("revoked")
+
+        asyncio.run(revoke())
+        with FileIO(file) as whole:
+            load_dump(config, whole, True, is_whole=True, source="the archive")
+        assert replicas.sql("SELECT id FROM tokens WHERE revoked IS NULL", store) == [("kept",)]
 
 
 def test_the_store_alone_lacks_what_vouches_for_a_certificate_to_a_tokens_client(cluster):

@@ -170,6 +170,14 @@ async def test_ended_runs_expire_with_their_records_and_folders(a, replicas, dat
     assert await a.bundle(JOB.bundle) is None
 
 
+async def test_prune_goes_past_a_page_however_the_server_writes_times(replicas, database):
+    async with joined(f"{replicas.conninfo(database)} options='-c datestyle=SQL -c timezone=Asia/Kolkata'") as store:
+        for number in range(210):
+            await store.queue.submit(f"run{number}", JOB, {}, take=True)
+        await store.write([Batch(f"run{number}", 1, [], ending=Ending(0, None, {})) for number in range(210)])
+        assert await Cleanup(store, list).prune(0, ["finished"], None, dry=False) == {"finished": 210}
+
+
 async def test_a_commit_whose_wait_was_cancelled_is_not_believed_nor_read(own_replicas):
     async with joined(own_replicas.conninfo("postgres")) as store:
         await store.queue.submit("run", JOB, {}, take=True)

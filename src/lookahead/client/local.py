@@ -11,7 +11,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from lookahead.client import local_rows
@@ -107,9 +107,32 @@ class Local:
                 return
             time.sleep(_POLL_SECONDS)
 
+    @contextmanager
+    def _turn(self, run: str) -> Iterator[None]:
+        """The commands that change a run take turns, from their look at its state until their change shows in it."""
+        with ExitStack() as turn:
+            with suppress(FileNotFoundError):
+                turn.callback(os.close, folder := os.open(run_folder(run), os.O_RDONLY))
+                fcntl.flock(folder, fcntl.LOCK_EX)
+            yield
+
+    @contextmanager
+    def kept_stopped(self, run: str) -> Iterator[Run]:
+        """Keep any attempt from starting, and any other command from changing the run. It may be active already."""
+        while True:
+            with self._turn(run), sqlite.unless_running(run_folder(run)) as is_stopped:
+                if (found := self.run(run)).state in ACTIVE or is_stopped:
+                    yield found
+                    return
+            time.sleep(_POLL_SECONDS)
+
     def cancel(self, run: str, force: bool = False, spares_commands: bool = False) -> None:
         local_rows.take_back(run)
         holds_within(_STOP_SECONDS, lambda: not local_rows.is_driven(run, "running") or self.run(run).state in ACTIVE)
+        with self._turn(run):
+            self._cancel(run, spares_commands)
+
+    def _cancel(self, run: str, spares_commands: bool) -> None:
         now = self.run(run)
         pid = sqlite.script_pid(run_folder(run))
         if now.state == "running" and not pid:
@@ -158,8 +181,9 @@ class Local:
     def delete(self, run: str) -> None:
         if local_rows.is_driven(run, "waiting"):
             raise Conflict(f"run {run} is queued: stop it with `lookahead cancel`, then delete it")
-        if not sqlite.delete(run_folder(run)):
-            raise Conflict(f"run {run} is still going: stop it with `lookahead cancel`, then delete it")
+        with self._turn(run):
+            if not sqlite.delete(run_folder(run)):
+                raise Conflict(f"run {run} is still going: stop it with `lookahead cancel`, then delete it")
 
     def prune(self, seconds: float, states: Sequence[str], submitter: str | None, dry: bool) -> dict[str, int]:
         _refuse_submitter(submitter)
@@ -172,14 +196,16 @@ class Local:
         return dict(+counts)
 
     def _delete_unless_resumed(self, run: Run) -> bool:
-        return sqlite.delete(run_folder(run.id), lambda _: self.run(run.id).epoch == run.epoch)
+        with self._turn(run.id):
+            return sqlite.delete(run_folder(run.id), lambda _: self.run(run.id).epoch == run.epoch)
 
     def resume(self, run: Run, entry: bytes | None, force: bool = False) -> None:
         """The new process has this one's environment, since a run's own is never stored."""
-        with locked(_file(run.id, "resuming")):
-            if self.run(run.id).epoch != run.epoch:
-                if entry is not None:
-                    raise Conflict(f"run {run.id} has been settled or resumed meanwhile: see `lookahead show`")
+        with self._turn(run.id):
+            now = self.run(run.id)
+            if entry is not None and (now.epoch, now.state) != (run.epoch, run.state):
+                raise Conflict(f"run {run.id} has been cancelled, settled or resumed meanwhile: see `lookahead show`")
+            if now.epoch != run.epoch:
                 return
             complete.check(run_folder(run.id))
             origin, folder = started_as(run.id)

@@ -9,16 +9,15 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from lookahead.client.local import Local, locked
+from lookahead.client.local import Local
 from lookahead.core import vault
-from lookahead.core.api import Conflict
 from lookahead.core.errors import UsageError
 from lookahead.core.identity import digest
 from lookahead.core.settings import MODULE, absolute, run_folder, state_folder
 from lookahead.core.wire import pack
 from lookahead.record import bequest, complete, lineage, spool, trail
 from lookahead.store import sqlite
-from lookahead.store.base import Batch, Kind
+from lookahead.store.base import Batch, Kind, Run
 
 
 def prepare(run: str, script: str | None, may_repeat: bool) -> str:
@@ -36,20 +35,13 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
         request = digest(_code_of(absolute(given, cwd)), bytes([may_repeat]))
         lineage.refuse_stale(run, _trail(run), _trail(new) or _trail(bequest.next_id(new)))
         if not os.path.exists(run_folder(new)):
-            bequest.refuse_active(found)
-            complete.check(run_folder(run))
-            _begin_trail(run, cwd)
-            left = bequest.make(found, runs.record(run, tuple(Kind)), request, may_repeat)
-            if runs.run(run).epoch != found.epoch:
-                raise Conflict(f"run {run} has been started again meanwhile: see `lookahead show`")
             launch = 1, given, args, cwd, settings._replace(run_id=new, in_batch=False)
             try:
-                _make(run, new, left, launch)
+                with runs.kept_stopped(run) as found:
+                    _make(found, new, request, may_repeat, launch)
             except (OSError, sqlite3.Error) as error:
                 raise UsageError(f"cannot keep the retry's state ({error}): make room in {state_folder()}") from None
         heading = bequest.heading_after(run, _trail(run), _trail(new))
-        if (warning := lineage.warning(found, _trail(run))) and found.state != "running":
-            _warn(run, warning)
         if found.state == "parked":
             runs.cancel(run, spares_commands=True)
         if heading.request == request:
@@ -61,17 +53,10 @@ def _trail(run: str) -> list[bytes]:
     return spool.read(spool.trail_of(run))
 
 
-def _begin_trail(run: str, cwd: str) -> None:
-    """A run whose script never started needs a seed to share with its retry, and a trail for the warning."""
-    with locked(Path(run_folder(run), "lock")):
-        if not _trail(run):
-            spool.append(run, trail.encode(trail.Start(trail.VERSION, os.urandom(32), "0", cwd)))
-
-
-def _warn(run: str, warning: bytes) -> None:
-    with locked(Path(run_folder(run), "lock")):
-        if warning not in (entries := _trail(run)) or lineage.has_gone_on(entries):
-            spool.append(run, warning)
+def _warn(run: Run) -> None:
+    warning = lineage.warning(run, entries := _trail(run.id))
+    if warning and (warning not in entries or lineage.has_gone_on(entries)):
+        spool.append(run.id, warning)
 
 
 def _code_of(path: str) -> bytes:
@@ -83,9 +68,20 @@ def _code_of(path: str) -> bytes:
         raise UsageError(f"cannot open the script {path} ({error.strerror}): give one with --script") from None
 
 
-def _make(run: str, new: str, left: bequest.Bequest, launch: tuple[int, str, tuple[str, ...], str, object]) -> None:
+def _make(
+    earlier: Run, new: str, request: str, may_repeat: bool, launch: tuple[int, str, tuple[str, ...], str, object]
+) -> None:
     """Make the folder whole or not at all. If another process has made it meanwhile, that one stays."""
-    _, script, args, cwd, _ = launch
+    if os.path.exists(run_folder(new)):
+        return
+    run, (_, script, args, cwd, _) = earlier.id, launch
+    bequest.refuse_active(earlier)
+    complete.check(run_folder(run))
+    if not _trail(
+        run
+    ):  # Its script never started. It needs a seed to share with its retry, and a trail for the warning.
+        spool.append(run, trail.encode(trail.Start(trail.VERSION, os.urandom(32), "0", cwd)))
+    left = bequest.make(earlier, Local().record(run, tuple(Kind)), request, may_repeat)
     folder = Path(state_folder(), "partial", os.urandom(8).hex())
     for level in folder.parent, folder:
         level.mkdir(0o700, exist_ok=True)
@@ -103,6 +99,7 @@ def _make(run: str, new: str, left: bequest.Bequest, launch: tuple[int, str, tup
         for path in folder.iterdir():
             with path.open("rb") as file:
                 os.fsync(file.fileno())
+        _warn(earlier)  # First, so that no crash leaves two runs that could both go on.
         folder.rename(run_folder(new))
     except OSError:
         if not os.path.exists(run_folder(new)):

@@ -40,6 +40,7 @@ _FIRST_TABLES = {b"version", b"bundles", b"runs", b"records", b"gateways"}
 _PRIMARY_SECONDS, _STANDBY_SECONDS = 60.0, 5.0
 _RESTORED = "was restored from a backup"
 _FILE_ALONE = "a backup"
+_IN_DOUBT = "'infinity'"  # In `tokens.revoked`: a restore has revoked it, so a fuller one may bring it back.
 _PSQL = "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=terse"
 
 # `pg_dump` would leave out the rows of a page that has become zeros, with no word.
@@ -100,7 +101,8 @@ CREATE TEMPORARY TABLE replaced_tokens (id text COLLATE "C", is_valid bool) ON C
 DO $$ BEGIN
     {_REFUSE}
     BEGIN
-        INSERT INTO replaced_tokens SELECT id, revoked IS NULL FROM lookahead.tokens;
+        INSERT INTO replaced_tokens SELECT id, revoked IS NULL FROM lookahead.tokens
+        WHERE revoked IS DISTINCT FROM {_IN_DOUBT};
     EXCEPTION WHEN undefined_table OR data_corrupted OR index_corrupted THEN
     END;
     BEGIN
@@ -346,7 +348,7 @@ def load(config: Config, file: FileIO, replace: bool, is_whole: bool, source: st
         memory.await_gateways([node.name for node in config.of_role("gateway")]),
         "DELETE FROM gateways",
         # A token that the replaced store knows nothing of may have been revoked in the time that the dump lacks.
-        "UPDATE tokens SET revoked = now() WHERE revoked IS NULL "
+        f"UPDATE tokens SET revoked = {_IN_DOUBT} WHERE revoked IS NULL "
         f"AND NOT coalesce((SELECT is_valid FROM replaced_tokens WHERE id = tokens.id), {is_whole})",
         "INSERT INTO volumes TABLE replaced_volumes ON CONFLICT DO NOTHING",
         # A later backup or the archive may name what was being written to the bucket, so it goes with its volume.

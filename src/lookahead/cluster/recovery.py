@@ -148,7 +148,8 @@ class Restore:
             raise UsageError(
                 f"an earlier restore replaced a store that had more of {some(only_in(fuller[best]))}, so nothing was "
                 f"changed: restore {best} with --backup-only to get that store back, or move that file away"
-                + f". It lacks all or part of {some(lacking[best])}, which other sources have" * bool(lacking[best])
+                + f". It lacks all or part of {some(lacking[best])}, which other sources have"
+                * bool(lacking[best])
             )
 
     def _live(self) -> Holdings | None:

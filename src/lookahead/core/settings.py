@@ -35,6 +35,7 @@ class Settings(NamedTuple):
     is_alone: bool = False  # As in `Assign`, for a script whose walls keep it from finding that out.
     new_folders: tuple[str, ...] = ()  # Those that a team's script may write, and that are empty in each attempt.
 
+
 RUN_FOLDER_PREFIX = "lookahead-run-"
 """Begins the name of the folder that a runner makes for an attempt."""
 

@@ -23,6 +23,7 @@ SETTINGS = {
     "idle_in_transaction_session_timeout": "2s",
     "default_transaction_isolation": "read committed",
     "standard_conforming_strings": "on",
+    "datestyle": "ISO",  # Others name a time's zone by letters, which can be read back as another zone.
     "jit": "off",
     # So that the sessions of a gateway whose machine has vanished give up their locks and their places.
     "tcp_keepalives_idle": "5",

@@ -243,7 +243,7 @@ def _reading(folder: str, idle: bool = False) -> Iterator[sqlite3.Connection | N
 
 
 @contextlib.contextmanager
-def _unless_running(folder: str) -> Iterator[bool]:
+def unless_running(folder: str) -> Iterator[bool]:
     """Hold a run's lock if it is free, and say whether it was."""
     try:
         lock = os.open(os.path.join(folder, "lock"), os.O_RDONLY)
@@ -285,7 +285,7 @@ def _await_sidecar(folder: str) -> None:
     while (waited := time.monotonic() - began) < _CLOSING_SECONDS:
         if waited > _BUSY_SECONDS and _awaits_outcome(folder):
             return
-        with _unless_running(folder) as free:
+        with unless_running(folder) as free:
             pid = script_pid(folder)
             if free or pid is None:
                 return
@@ -343,7 +343,7 @@ def _unrecorded_run(folder: str) -> Run | None:
 
 def _read_run(folder: str) -> Run | None:
     for is_last in False, True:
-        with _unless_running(folder) as free:
+        with unless_running(folder) as free:
             if free:
                 adopt(folder)
             if free or is_last:
@@ -437,7 +437,7 @@ def delete(folder: str, is_due: Callable[[str], bool] = lambda folder: True) -> 
 
     from lookahead.core import disk  # Its shutil loads every compression library, which no other path here needs.
 
-    with _unless_running(folder) as free:
+    with unless_running(folder) as free:
         if not (free and is_due(folder)):
             return False
         # If this is cut short, half a record must not be left under the run's id for a later run to resume.

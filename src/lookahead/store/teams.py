@@ -69,7 +69,7 @@ class Teams:
         return [dict(zip(("id", "role", "team", "created"), row, strict=True)) for row in found]
 
     async def revoke(self, token_id: str) -> None:
-        statement = "UPDATE tokens SET revoked = coalesce(revoked, now()) WHERE id = %s RETURNING 1"
+        statement = "UPDATE tokens SET revoked = least(revoked, now()) WHERE id = %s RETURNING 1"
         if not await spares.find(self._lane, "tokens", 1, statement, [token_id]):
             raise Refused("there is no such token: `lookahead cluster token list` shows their ids")
 

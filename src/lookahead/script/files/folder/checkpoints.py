@@ -73,7 +73,9 @@ class Checkpoints:
         self.databases = self._saver.databases
         self._restorer = Restorer(recorder, authorship, handles, self._chunks, self.databases)
         self.native_reads = NativeReads()
-        self._snapshots = Snapshots(recorder, self._restorer, self.changes_of, zones.is_own, self.databases, past)
+        self._snapshots = Snapshots(
+            recorder, self._restorer, self.changes_of, zones.is_own, self.databases, handles, past
+        )
         self._notes = recorder.earlier.of(notes.CHECKPOINT)
         self._places = {note.key: at for at, note in enumerate(self._notes) if note.key}
         self.output_stops: dict[Key, list[int]] = {}  # By command's stream: the counts of bytes that are such places.
@@ -213,7 +215,7 @@ class Checkpoints:
         self.catch_up()
         if self._has_old_indexes:
             self._has_old_indexes = False
-            indexes.refresh(list(self._authorship.paths))
+            indexes.refresh({*self._authorship.paths, *self._snapshots.changed()})
         self.take((), ALWAYS)
 
     def after_command(self, number: int) -> None:

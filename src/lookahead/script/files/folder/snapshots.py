@@ -1,7 +1,8 @@
 """What commands did to the folder of a run that an earlier release began.
 
 That took a snapshot at a command's end, and left out what it took for the script's work. This gives the folder that the
-run had if the script was waiting for the command, and no C code of its own had made a file.
+run had if the script was waiting for the command, and no C code of its own had made a file. It lacks the times, names
+and offsets of the script's open files and databases, and where its working folder went, so those are not trusted.
 
 Beside threads or other commands, replay may come to snapshots and to the script's changes in another order. What the
 script read through Python is checked as it is read again. So the run may go on if nothing else has read those files,
@@ -11,8 +12,10 @@ and each path ends as the last note about it says. Otherwise it parks.
 from __future__ import annotations
 
 import os
+import posix
 import sys
 from bisect import bisect
+from contextlib import suppress
 
 from lookahead.record import events, notes
 from lookahead.record.notes import OPERATION, PATH, Opened
@@ -26,6 +29,7 @@ if TYPE_CHECKING:
     from lookahead.record.notes import Note
     from lookahead.record.past import Past
     from lookahead.script.files.folder.restoring import Restorer
+    from lookahead.script.files.handles import Handles
     from lookahead.script.files.recorder import Recorder
 
     End = Change | Note | None  # A path's last change or the note of its close, if either tells how it was left.
@@ -42,13 +46,14 @@ class Snapshots:
         changes_of: Callable[[Note], list[Change]],
         is_own: Callable[[str], bool],
         databases: Collection[str],
+        handles: Handles,
         past: Past,
     ) -> None:
         self._recorder, self._restorer, self._changes_of = recorder, restorer, changes_of
         self._is_own, self._databases, self._starts = is_own, databases, past.notes_before
         self._saved: Sequence[Note] = past.notes if past.lacks.checkpoints else ()
         self.notes = recorder.earlier.of(notes.SNAPSHOT)
-        self._applied = 0
+        self._handles, self._applied = handles, 0
         self._was_mixed = False
         self._doubt = ""
 
@@ -61,19 +66,36 @@ class Snapshots:
             self._was_mixed |= not is_exact or len(note.running) > 1
             if made := self._restorer.made_by_c():
                 self._doubt = f"C code's changes to {self._recorder.short(max(made))}"
+            elif held := self._in_use(self._changes_of(note)):
+                self._doubt = f"the script's uses of {self._recorder.short(max(held))}"
             self._restorer.put(self._changes_of(note))
+
+    def changed(self) -> set[str]:
+        return {change.path for note in self.notes for change in self._changes_of(note)}
+
+    def _in_use(self, changes: list[Change]) -> list[str]:
+        """List what the script may hold on to, if a command has changed anything."""
+        if self._recorder.is_trial or not (changed := {change.path for change in changes if change.how != LEFT}):
+            return []
+        held = [*self._databases, *(one.path for one in self._handles.all() if one.path and self._is_own(one.path))]
+        held += [path for path in changed if not self._is_own(path + "/")]  # A skipped tool's, from `tempfile`.
+        with suppress(FileNotFoundError):
+            held += {posix.getcwd()} & changed - {self._recorder.root.rstrip("/")}
+        return held
 
     def conclude(self, has_c_code_read: bool) -> None:
         """Replay is about to do something new."""
         self.apply(len(self.notes), is_awaited=False)
         if self._was_mixed and not self._doubt:
             self._doubt = self._unchecked_read(has_c_code_read) or self._unproved_change()
+        if self._recorder.steps.is_tryout and self.changed():  # It loses nothing by staying where it is.
+            self._doubt = "the script's changes"
         if self._doubt:
             self._recorder.refuse(_UNPROVED.format(self._doubt))
         self._doubt, self._was_mixed, self._saved = "", False, ()
 
     def _unchecked_read(self, has_c_code_read: bool) -> str:
-        changed = {change.path for note in self.notes for change in self._changes_of(note)}
+        changed = self.changed()
         modules = {str(getattr(one, "__dict__", {}).get("__file__")) for one in sys.modules.copy().values()}
         for path in sorted({*self._databases, *changed & modules}):
             return f"the script's uses of {self._recorder.short(path)}"
