@@ -1,7 +1,7 @@
 # An archive that is never closed loses its end after a resume
 
 - **Found by:** A model that tried to break the fixes
-- **How it showed:** A global `ZipFile`, `GzipFile` or `LZMAFile` was left unfinished, with exit code 0. A destructor's read of a file failed even with no crash.
+- **How it showed:** A global `ZipFile`, `GzipFile` or `LZMAFile` was left unfinished, with exit code 0. In a cluster run's folder that needed no crash, and nor did the failure of a destructor's read.
 - **Cause:** The hooks on a raw file held it by a weak reference, which the collector clears before it runs destructors.
 - **Fix:** They hold it strongly. Its buffer still closes it at the same moment.
 - **Test:** `tests/script/test_files_twice.py`.

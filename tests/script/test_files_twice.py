@@ -116,3 +116,16 @@ def test_a_destructor_may_read_a_file_that_is_collected_with_it(attempts):
         gc.collect()
     """)
     assert attempts.finish() == "bye\n"
+
+
+def test_a_destructor_may_write_to_a_file_in_a_cluster_runs_folder(scripts, cluster):
+    script = scripts.write("""
+        import gc, gzip
+        gc.collect(), gc.disable()
+        out = gzip.open("out", "wb")
+        out.me = out
+        out.write(b"kept")
+        del out
+        gc.collect(), print(gzip.open("out").read())
+    """)
+    assert scripts.submit(cluster, script)[:2] == (0, "b'kept'\n")

@@ -7,8 +7,6 @@ of its points that follows anyone's checkpoint. Replay applies all checkpoints u
 from __future__ import annotations
 
 import posix
-from _io import FileIO
-from _weakref import ref
 from collections import Counter
 from contextlib import contextmanager, nullcontext
 from functools import cached_property
@@ -188,8 +186,7 @@ class Checkpoints:
 
     def follow_writes(self, handle: Handle, file: Any, is_log: bool, is_on: Callable[[], bool]) -> None:
         """Count each of a raw file's writes as the script's. It has its buffer's lock then, and must take no other."""
-        alive: Callable[[], Any] = ref(file)
-        plain = vars(file).get("write") or (lambda data: FileIO.write(alive(), data))
+        plain = file.write
 
         def write(data: Any, /) -> Any:
             return self.write(handle, plain, data, is_log) if is_on() else plain(data)

@@ -26,15 +26,15 @@ def follow(files: Files, command: int, fd: int, file: Any) -> None:
     buffered = getattr(file, "buffer", file)
     if (checkpoints := files.operations.checkpoints) and type(raw := getattr(buffered, "raw", buffered)) is FileIO:
         name = command, fd, OUTPUT
-        _Output(files, name, checkpoints.output_stops.get(name, []), raw)
+        _Output(files, name, checkpoints.output_stops.get(name, []), raw, raw is not buffered)
 
 
 class _Output:
-    """It takes the place of a raw file's methods, without keeping that file alive."""
+    """It takes the place of a raw file's methods. It keeps that file alive only if a buffer will close it."""
 
-    def __init__(self, files: Files, name: tuple[object, ...], stops: list[int], raw: Any) -> None:
+    def __init__(self, files: Files, name: tuple[object, ...], stops: list[int], raw: Any, has_buffer: bool) -> None:
         self._files, self._name, self._stops, self._count = files, name, sorted(stops), 0
-        self._raw: Callable[[], Any] = ref(raw)
+        self._raw: Callable[[], Any] = (lambda: raw) if has_buffer else ref(raw)
         raw.read, raw.readinto, raw.readall = self._read, self._readinto, self._read
 
     def _read(self, size: int | None = -1, /) -> bytes | None:
