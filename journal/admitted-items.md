@@ -73,7 +73,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | README | A psycopg pipeline, and LangGraph's `PostgresSaver`, park for good | fixed | [psycopg_pipeline_parks_for_good](bugs/psycopg_pipeline_parks_for_good.md) |
 | README | Parks after `cancel()`, or at a closed cursor's attributes | fixed (`cancel`); open (attributes) | tests/script/test_databases.py |
 | README | A restarted MCP server has lost its memory | open | It parks first; not attempted. xfail in tests/script/test_mcp.py |
-| README | A failed gRPC upload waits for its generator | open | Not attempted. xfail in tests/script/test_clients.py |
+| README | A failed gRPC upload waits for its generator | open | [grpc_upload_waits_for_generator](bugs/grpc_upload_waits_for_generator.md) has the failed attempt |
 | README | PyMySQL's `RuntimeError` under gevent | not tried | |
 | README | retry repeats C appends | fixed (park) until the retry is past the earlier run | tests/client/test_retry.py |
 | README | rollback displaces outside files | fixed (park after the second try; like names pass) | test_restarts.py |
