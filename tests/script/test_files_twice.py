@@ -129,3 +129,20 @@ def test_a_destructor_may_write_to_a_file_in_a_cluster_runs_folder(scripts, clus
         gc.collect(), print(gzip.open("out").read())
     """)
     assert scripts.submit(cluster, script)[:2] == (0, "b'kept'\n")
+
+
+def test_a_destructor_may_write_to_a_database_that_is_collected_with_it(attempts):
+    attempts.write("""
+        import gc, sqlite3
+        class Store:
+            def __del__(self):
+                self.db.execute("insert into rows values (1)"), self.db.commit(), self.db.close()
+        gc.collect(), gc.disable()
+        store = Store()
+        store.me, store.db = store, sqlite3.connect("rows.db")
+        store.db.execute("create table rows (n)")
+        del store
+        gc.collect(), print(sqlite3.connect("rows.db").execute("select * from rows").fetchall()), tool(note)(1), crash()
+    """)
+    attempts.crash()
+    assert attempts.finish() == "[(1,)]\n"
