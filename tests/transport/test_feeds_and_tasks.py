@@ -137,7 +137,7 @@ def test_a_lookup_is_no_older_than_the_event_that_the_script_waited_for(run, ser
     [
         pytest.param("events", FIRST_EVENT, {}, id="events"),
         pytest.param("events", 'post("begin")', {}, id="silent"),
-        pytest.param("lines", FIRST_EVENT, {}, id="lines"),
+        pytest.param("lines", FIRST_EVENT, {}, id="lines", marks=UNSEEN),
         pytest.param("events", 'urllib.request.urlopen(URL + "/job/1"), has_heard.wait()', {}, id="no side effect"),
         pytest.param("events", 'post("begin")', MCP, id="silent MCP", marks=UNSEEN),
     ],

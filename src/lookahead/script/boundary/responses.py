@@ -265,8 +265,9 @@ class Response:
             parts.waits.left_call()  # The time spent on this was no wait of the script's own.
         self._taken += 1
         self._note_event(part, monotonic() - asked_at)
-        may_be_feed = self._open_head and not framing.only_listens(self._request)  # Its head says that it is listening.
-        if may_be_feed or (part.data and not _is_ping(self._request, part.data)):
+        # A feed's head tells the script that it is listening.
+        is_feed = self._open_head and framing.has_events(self._open_head) and not framing.only_listens(self._request)
+        if is_feed or (part.data and not _is_ping(self._request, part.data)):
             parts.liaison.unread.discard(self._step.number)
         self._check(part)
         if part.last:
