@@ -8,7 +8,8 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 1 | A global's file or `__del__` at exit | fixed | [unclosed_archive_lost_at_exit](bugs/unclosed_archive_lost_at_exit.md) |
 | script 2, cluster 38 | A token made from the clock is old after a resume | within the brief | It is what Python sends after a pause of that length. `transport/test_as_the_client_would.py` |
 | script 3 | what C code read differs on a resume | fixed for opens and listings (park); open for stat, access and draws | test_files_of_c_code.py; xfail in test_files_still_open.py |
-| script 21, 23, 25 | `displaced`, addresses and telemetry | not tried | |
+| script 21, 23 | `displaced` is not encrypted; addresses and keys may change | not run | By reading: `displaced` has copies of the user's plain files, with their modes, in a private folder. Threads' unequal calls may still swap keys. |
+| script 25 | Log servers' lines and Datadog's metrics are repeated | fixed; open for exports after the last call | [log_lines_and_metrics_sent_again](bugs/log_lines_and_metrics_sent_again.md) |
 | cluster 25 | A server admits only gateways | fixed | [server_that_admits_only_gateways_refuses_runners](bugs/server_that_admits_only_gateways_refuses_runners.md) |
 | cluster 32, 33 | Runners' variables; a live reader gets both tries | open; standard error's first tries not tried | Reasons in [retry-proves-or-parks.md](retry-proves-or-parks.md) |
 | cluster 44 | A retry writes whole files again | fixed for a file that is gone (park); open for one that is there | [retry_delivers_taken_file_again](bugs/retry_delivers_taken_file_again.md). A row that is resumed by itself still leaves its local batch's quota. |
@@ -26,7 +27,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 12 | A marker file after a self-kill | fixed in a branch; open outside one | [marker_skips_rest_of_branch](bugs/marker_skips_rest_of_branch.md) |
 | script 13 | change before the next call; listings on threads | fixed (park), but for one clock tick | test_files_of_c_code.py |
 | script 14 | mmap or C writes to an open file; C prints | fixed for maps' last state and C appends (park); open for prints and overwritten bytes | test_files_of_c_code.py, test_files_still_open.py |
-| script 15 | a task's change before a park | open, no fix tried | xfail in test_files_still_open.py |
+| script 15 | a task's change before a park | open; a fix failed | [resumes-still-open.md](resumes-still-open.md) |
 | script 16 | Replay skips a SQLite function that looked idle in one call | fixed | [sqlite_function_judged_by_one_call](bugs/sqlite_function_judged_by_one_call.md) |
 | script 17 | select.poll readiness | fixed; open for a read that does not block | [poll_not_recorded](bugs/poll_not_recorded.md) |
 | script 18, cluster 31 | fork's or server's change on another machine | fixed for a side-effect tool's forks (park); open for servers | test_commands_elsewhere.py |

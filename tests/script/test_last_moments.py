@@ -194,3 +194,9 @@ def test_a_file_of_another_run_in_that_folder_does_not(attempts, scripts):
     stopped(attempts, f"try:\n    tool(note)(1), stop()\nfinally:\n    BY and libc.system({command!r})", "SIGINT")
     assert (attempts.cwd / "theirs").exists()
     attempts.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run's folder is searched")
+def test_a_file_that_c_code_wrote_elsewhere_in_a_clean_up_parks(attempts):
+    stopped(attempts, SAVES_BY_C.replace("rows-", "../rows-"), "SIGINT")
+    assert attempts.run().code == 75

@@ -35,12 +35,16 @@ def test_a_log_server_gets_a_line_once(attempts, then):
         assert [*iter(lambda: server.recv(99)[4:-1], b"end")] == [b"once"]
 
 
-def test_replay_drops_datadogs_metrics(attempts, scripts):
+UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a later call shows that it was sent")
+
+
+@pytest.mark.parametrize("then", ["os.system('true')", pytest.param("None", marks=UNNOTED)])
+def test_replay_drops_datadogs_metrics(attempts, scripts, then):
     stand_in = "import sys\nclass DogStatsd:\n    def _report(self, name):\n        print(name, file=sys.stderr)"
     scripts.write("", "ddtrace/__init__.py"), scripts.write(stand_in, "ddtrace/vendor/dogstatsd/base.py")
-    source = """
+    source = f"""
         from ddtrace.vendor.dogstatsd.base import DogStatsd
-        DogStatsd()._report("first"), os.system("true"), crash(), DogStatsd()._report("second")
+        DogStatsd()._report("first"), {then}, crash(), DogStatsd()._report("second")
     """
     crashed(attempts, source)
     assert attempts.run().stderr == "second\n"
