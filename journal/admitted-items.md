@@ -53,7 +53,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | cluster 10 | Zeroed page of large values | fixed | [zeroed_page_of_large_values_is_not_repaired](bugs/zeroed_page_of_large_values_is_not_repaired.md) |
 | cluster 10 | Zeroed page of `sizes` or `deleted`; a run hit twice | not repeated; not tried | In one try with both pages zeroed, a run was read and saved whole. Its count began again, as did a deleted id's epochs, so a second fault could pass unseen. |
 | cluster 13 | Shared prefix | fixed | [silent_store_loses_unfinished_runs_files](bugs/silent_store_loses_unfinished_runs_files.md) |
-| cluster 14 | TRUNCATE after a dump's snapshot | not repeated | Staged on a primary in tests/cluster/test_bucket_restores.py. The second failover was not staged again. |
+| cluster 14 | TRUNCATE after a dump's snapshot | fixed earlier | Staged on a primary in tests/cluster/test_bucket_restores.py, which loses the rows without the backup's lock. The second failover was not staged again. |
 | cluster 21 | A restore leaves out deleted rows | fixed | [restore_leaves_deleted_rows_deleted](bugs/restore_leaves_deleted_rows_deleted.md) |
 | cluster 17 | A deleted run's id starts a new run | within the brief | Its record was deleted on purpose, or by the operator's setting |
 | cluster 22 | Restore brings back revoked tokens | fixed | tests/cluster/test_team_leaks.py. Budgets still forget calls that a restore lost |

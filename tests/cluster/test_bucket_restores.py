@@ -12,7 +12,6 @@ from support.buckets import BucketServer, as_toml, client_of, names_in
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.stores import joined
-from support.waiting import until
 
 from lookahead.cluster import backup, backup_objects, layout, merging
 from lookahead.cluster.recovery import Restore
@@ -363,21 +362,29 @@ async def test_a_store_that_is_silent_for_long_keeps_the_files_of_its_unfinished
             assert not names_in(live.object_store)
 
 
-async def test_a_backup_has_a_run_that_is_sealed_and_unshelved_just_after_its_snapshot(new_config, tmp_path):
+async def test_a_backup_has_a_run_that_is_sealed_just_after_its_snapshot(new_config, tmp_path, monkeypatch):
     async with opened(config := new_config("live")) as store:
         store.cipher.is_on, lane = True, Lane(store.primary)
         await store.queue.submit("run", JOB, {}, take=True)
         await lane.run("UPDATE runs SET shelf = 1")
         await store.write([Batch("run", 1, ROWS, ending=Ending(0, None, {}))])
         assert await lane.run("SELECT 1 FROM records_1")
-        with backup.connect(config) as other, other.transaction():
-            other.execute("LOCK lookahead.deleted")  # `pg_dump` has its snapshot before it asks for this.
-            dumping = asyncio.create_task(asyncio.to_thread(backup.backup, config, tmp_path / "backup"))
-            waits = "SELECT 1 FROM pg_locks WHERE relation = 'lookahead.deleted'::regclass AND NOT granted"
-            await until(lambda: other.execute(waits).fetchall())
+
+        async def seal_and_empty():
             assert await Sealer(store, lane, 0, WEEK).seal_some()
             await lane.run("SELECT empty_shelf(1::smallint)")
-        await dumping
+
+        def start(login, program, *words, start=backup.Login.start, **options):
+            if program == "pg_dump":
+                other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                words += tuple(f"--snapshot={name}" for (name,) in other.execute("SELECT pg_export_snapshot()"))
+                asyncio.run_coroutine_threadsafe(seal_and_empty(), loop).result()
+            return start(login, program, *words, **options)
+
+        loop = asyncio.get_running_loop()
+        monkeypatch.setattr(backup.Login, "start", start)
+        with backup.connect(config) as other:
+            await asyncio.to_thread(backup.backup, config, tmp_path / "backup")
     await asyncio.to_thread(backup.restore, copy := new_config("copy"), tmp_path / "backup", False)
     with backup.connect(copy) as restored:
         assert restored.execute("SELECT 1 FROM lookahead.records_1").fetchall()
