@@ -19,3 +19,9 @@ A page with status 200 that says "busy" is like these: a server may give the sam
 
 One fault campaign under a cancellable quota of 40 had 317 runs on four crowded cores. Seven runs waited for a seat that a guess had, for 0.10 to 0.21 s,
 which is the first row. No other call waited behind a guess for over 0.1 s.
+
+[A patch](start-before-the-seat.patch) starts a script while the guess in its seat is being hung up on. In one shorter campaign each, 8 of 127 runs waited over 0.1 s without it,
+and 1 of 130 with it, for 0.32 s while a gateway was lost. But a script that calls at once then waits in its call, and not before its start. Two tests in `session/test_guesses.py` failed,
+one with 3 of 48 needed calls waiting, so the patch was left out.
+
+`known_guesses_get_effect_refused` parked in 5 of 6 runs, both at 86da5a3f and at 553fb1cb. Its guesses use up a limit that nobody has declared, before any answer can show it.
