@@ -1,0 +1,27 @@
+"""A file that the script has open to read and write is changed by its name."""
+
+import pytest
+
+WRITERS = {
+    "popen": "subprocess.Popen(f'echo new data > {file.name}', shell=True).wait()",
+    "os_popen": "(pipe := os.popen(f'echo new data > {file.name}')).read(), pipe.close()",
+    "c_code": "io.FileIO(file.name, 'w').write(b'new data\\n')",
+}
+
+
+@pytest.mark.parametrize("is_read_first", [True, False])
+@pytest.mark.parametrize("before", [b"", b"old"])
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_resume_reads_what_another_had_written(attempts, writer, before, is_read_first):
+    read, call = "file.seek(0); data = file.read()", "tool(note)(1), crash()"
+    attempts.write(f"""
+        import io, subprocess, tempfile
+        file = tempfile.NamedTemporaryFile(dir=".")
+        file.write({before}), file.flush()
+        {WRITERS[writer]}
+        {read if is_read_first else call}
+        {call if is_read_first else read}
+        print(data)
+    """)
+    attempts.crash()
+    assert attempts.finish() == "b'new data\\n'\n"
