@@ -25,3 +25,16 @@ def test_a_resume_reads_what_another_had_written(attempts, writer, before, is_re
     """)
     attempts.crash()
     assert attempts.finish() == "b'new data\\n'\n"
+
+
+def test_an_open_file_may_be_replaced_before_popen_has_returned(attempts):
+    (attempts.cwd / "new").write_text("data")
+    attempts.write("""
+        import subprocess, tempfile
+        file = tempfile.NamedTemporaryFile(dir=".")
+        subprocess.Popen("true", preexec_fn=lambda: os.replace("new", file.name)).wait()
+        tool(note)(1), crash()
+        print(subprocess.getoutput("cat " + file.name))
+    """)
+    attempts.crash()
+    assert attempts.finish() == "data\n"
