@@ -210,3 +210,9 @@ def test_a_run_that_appended_outside_its_folder_is_verified(attempts, tmp_path):
     attempts.write(f"os.system('true'), tool(note)(1), open({str(path)!r}, 'a').write('row')")
     attempts.finish()
     assert attempts.cli("verify", "r").code == 0
+
+
+@pytest.mark.parametrize("before", ["pass", "os.system('true')"])
+def test_what_one_prints_to_a_buffer_comes_out_once(scripts, before):
+    script = scripts.write(f"import os\n{before}\nclass Last:\n def __del__(self): print('bye')\nlast = Last()")
+    assert scripts.ahead(script, env={"PYTHONUNBUFFERED": ""}).stdout == "bye\n"

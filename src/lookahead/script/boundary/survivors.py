@@ -11,6 +11,7 @@ import gc
 import sys
 from _io import BufferedRandom, BufferedWriter, FileIO, _IOBase
 from _weakref import ref
+from contextlib import suppress
 from types import CodeType, FrameType, FunctionType, ModuleType
 
 from lookahead.core.copies import identity
@@ -75,6 +76,10 @@ class Survivors:
     def __del__(self) -> None:
         if self._registries and self._cpython and any(reference() for reference in self._loaders):
             self._collect_past_registries()
+        for stream in self._streams[1:]:  # What destructors have printed can still be logged.
+            with suppress(OSError, ValueError):
+                if stream:
+                    stream.flush()
         loaders = [loader for reference in self._loaders if (loader := reference())]
         if not (loaders and self._cpython) or origin.other_threads():  # Python leaves what a thread may be using.
             return

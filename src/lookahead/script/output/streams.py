@@ -216,6 +216,8 @@ class Streams:
         return count
 
     def _write_raw(self, plain: Callable[[Any], Any], fd: int, data: Any, /, is_direct: bool = False) -> Any:
+        if not _LOGGED:  # Python flushes for the last time after it has emptied the runtime's modules.
+            return plain(data)
         if fd == 1:
             self._files.recorder.show()
         self._release()
