@@ -6,3 +6,4 @@
 - **Fix:** `script/files/by_name.py` keeps the file's stamp after each of the script's writes. If it differs later, reads note their bytes, and the next mark notes the whole file.
 - **Test:** `tests/script/test_files_by_name.py`.
 - **Cost:** Two `fstat` calls for each block that is written to a file opened with `r+` or `w+`, and a copy at each step by which others have changed it.
+- **Still open:** Beside other threads no mark notes the file, so a first read after the crash is stale. No fix has been tried.

@@ -38,3 +38,18 @@ def test_an_open_file_may_be_replaced_before_popen_has_returned(attempts):
     """)
     attempts.crash()
     assert attempts.finish() == "data\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_a_change_by_name_is_kept_beside_a_thread(attempts):
+    attempts.write(f"""
+        import subprocess, tempfile, threading
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        file = tempfile.NamedTemporaryFile(dir=".")
+        {WRITERS["popen"]}
+        tool(note)(1), crash()
+        print(file.read())
+    """)
+    attempts.crash()
+    outcome = attempts.run()
+    assert outcome.code == 75 or outcome.stdout == "b'new data\\n'\n"
