@@ -68,3 +68,25 @@ work(), tool(note)(1), crash(), os.write(2, b"%d" % len(sleeps))
 """
     crashed(attempts, source)
     assert int(attempts.run().stderr) < 20
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="a spin counts as computing, unless it gets under a quarter of a core"
+)
+def test_a_spin_does_not_keep_replay_waiting_for_a_thread_that_never_comes(attempts):
+    source = """
+import resource
+resource.setrlimit(resource.RLIMIT_CPU, (12, 12))
+look, done = tool(prefetch=True)(lambda: time.sleep(0.1)), []
+def first():
+    "CRASH" in os.environ and look()
+def second():
+    done.append(tool(note)(1))
+for work in first, second:
+    (thread := threading.Thread(target=work)).start()
+    while thread.is_alive() if work is first else not done:
+        pass
+crash()
+"""
+    crashed(attempts, source)
+    assert attempts.run().code in (0, 75)
