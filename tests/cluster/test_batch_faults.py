@@ -60,7 +60,9 @@ def test_a_submit_that_was_cut_off_starts_nothing_and_is_completed_by_its_repeat
     assert client.wait_batch("cut").state == "incomplete" and not began(tmp_path)
     with pytest.raises(Conflict, match="other rows"):
         submit(client, "cut", rows[::-1])
-    submit(client, "cut", rows)
+    with pytest.raises(Conflict, match=r"another \$KEY"):
+        submit(client, "cut", rows)
+    submit(client, "cut", rows, env={"KEY": "secret"})
     assert [request[3] for request in asked if request[0] == "add_rows"] == [0, 2, 4, 6]
     for request in asked[:]:  # Each may reach the store again, at any time.
         ask(Gateways(client.config), *request)
