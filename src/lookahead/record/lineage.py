@@ -59,6 +59,9 @@ def warning_of(run: str, other: Run, entries: Sequence[bytes]) -> bytes | None:
 
 
 def _is_warned(entries: Sequence[bytes]) -> bool:
+    kinds = _RETRIED.encode(), _OVERTAKEN.encode()
+    if not any(kind in entry for entry in entries for kind in kinds):  # A gateway need not understand other trails.
+        return False
     doubts = OpenDoubts()
     for entry in entries:
         doubts.take(trail.decode(entry))
