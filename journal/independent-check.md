@@ -300,3 +300,37 @@ had a side effect sent twice: a script raised after a settlement, its second par
 Not checked: weights and priorities, limits by the minute, budgets in money, revoked tokens, a bucket, backups and restores, local runs and batches, and speed beyond those chains.
 
 One change to the source followed: runners [no longer keep output back](who-sends-calls.md#keeping-output-back-lost-it).
+
+## From `553fb1cb` to `f8a59537`
+
+A model that wrote no product code recorded 1,791 runs under 205 faults. No confirmed result was lost, and no side effect was repeated.
+**Promises 1, 4 and 5 broke.** The clusters had five cores of an overloaded machine, and each node had its own network namespace.
+
+- **The recorded load** has random answers, and runs each script under plain Python on the results that it consumed. An operator and two teams use commands,
+  `Client` and HTTP, while nodes and zones are killed, paused, cut off, drained and given old disks.
+- **The seeded load** is new. Its 13 scripts have timeouts of 6 to 20 s, and their output, files and side effects must equal plain Python's. Clients cancel, retry, settle
+  and raise time limits, and an operator changes budgets and quotas. Its checker was not tried on planted errors. Neither load is in this repository.
+
+| Load and seed | Commit | Runs | Faults | Side effects | Waits behind guesses (longest) | Chains over 5% slower | Other faults found |
+|---|---|---|---|---|---|---|---|
+| Recorded 7101, `900rpm` | `553fb1cb` | 230 | 22 | 550 | 3 (42.3 s) | 2 of 2 | 903 requests in a minute |
+| Seeded 1 | `553fb1cb` | 135 | 21 | 659 | 104 (7.7 s) | | One `ConnectionError` |
+| Seeded 2 | `553fb1cb` | 139 | 31 | 724 | 54 (5.3 s) | | None |
+| Seeded 3, links down and connections reset | `553fb1cb` | 131 | 20 | 665 | 224 (5.2 s) | | One `ReadTimeout`, not traced |
+| Recorded 7202, with a restore | `dccb8a7f` | 304 | 29 | 826 | 31 (0.31 s) | 8 of 9 | One team's usage had 1,186 of 1,210 calls, not traced |
+| Recorded 7203, cancellable | `02f48404` | 391 | 25 | 1,096 | 1 (0.19 s) | 2 of 3 | None |
+| Seeded 5 | `bc607a9d` | 141 | 17 | 660 | 221 (5.4 s) | | None |
+| Recorded 7204 | `f8a59537` | 172 | 24 | 411 | 3 (0.42 s) | 3 of 5 | None |
+| Seeded 4, on the same cores as 7204 | `f8a59537` | 148 | 16 | 680 | 5 (2.6 s) | | **13 runs differed or had not ended** |
+
+Waits come from the cluster's own timelines: those over 0.1 s in the recorded load, and over 0.05 s in the seeded one. The restore revoked the teams' tokens, as documented,
+so the checker flagged their 157 runs and could not compare them. The operator's 147 were unchanged.
+
+**Teams, at `0272c9fd`.** Three teams' 36 further runs met 5 faults, none of which killed a gateway. Usage equalled the server's log (480, 484 and 488 calls), and a budget of 20,000 tokens stopped at 20,000.
+
+**Six bugs were shown by scripts with controls.** Five of those scripts pass at `bc607a9d`: a repeated batch ignored new data, calls that waited for slots passed a new budget, a side effect
+failed on a connection that the runtime had left idle, usage missed a stopped gateway's streams, and a row over its time limit could not go on. [A paused runner passes a rate](bugs/paused_runner_passes_rate.md), which is open.
+
+**Seed 4 is not explained.** Eight runs passed time limits of 60 or 100 s, two got a `TimeoutError` that Python does not, and three had not ended 90 s after the last fault.
+Its cluster shared its cores with another, and gateways restarted runs over 200 times because a runner was slow or stopping. One run sent nothing for 171 s, and then passed its limit of 100 s.
+Overload is the likely cause, though limits and timeouts should leave such time out. It was not repeated, so a regression since `bc607a9d` is not ruled out.
