@@ -31,6 +31,7 @@ _EVENT = struct.Struct("I4xQ4xi")  # Its length, its mask and the process.
 _PLACE = struct.Struct("=4xQI")  # The file system, and the length of the folder's handle, at which the handle starts.
 _WITHOUT_FILES = ("devtmpfs", "autofs", "efivarfs", "hugetlbfs")
 _COARSE_CLOCK = 5  # The one that stamps files.
+_OUTSIDER = 0  # Any process outside our pid namespace, which no command can leave.
 _MOST_REPORTED = 24  # So many of the longest paths fit in one answer.
 
 _libc = ctypes.CDLL(None)
@@ -74,7 +75,7 @@ class Changes:
                 events, start = os.read(self._group, 1 << 16), 0
                 while start < len(events):
                     length, mask, process = _EVENT.unpack_from(events, start)
-                    if mask & _BY_MOUNT and process != self._script:
+                    if mask & _BY_MOUNT and process not in (self._script, _OUTSIDER):
                         self._processes.add(process)
                     if process in self._processes and mask != _EXECUTE:
                         self._note(mask, events[start + _EVENT.size : start + length])
