@@ -170,6 +170,7 @@ def writable_disks(script: int) -> Iterator[tuple[str, int]]:
         if kind in _WITHOUT_FILES or point.startswith(("/sys/", "/proc/")) or is_networked(point):
             continue
         with suppress(OSError):
-            disk = os.statvfs(f"/proc/{script}/root{point}/")
-            if disk.f_blocks and not disk.f_flag & os.ST_RDONLY:
+            disk = os.statvfs(top := f"/proc/{script}/root{point}/")
+            is_removed = not os.stat(top).st_nlink  # A mount outlasts the folder that it shows.
+            if disk.f_blocks and not (disk.f_flag & os.ST_RDONLY or is_removed):
                 yield point, disk.f_fsid
