@@ -65,7 +65,7 @@ class LastPrints:
                 descriptors.release(self._fds.pop())
 
     def _replace_message(self) -> None:
-        fds = [fd for pair in self._targets.copy().items()[-_MOST_RELAYS:] for fd in pair]
+        fds = [fd for pair in list(self._targets.copy().items())[-_MOST_RELAYS:] for fd in pair]
         if self._fds and self._is_held:
             self._is_held = False
             posix.read(self._fds[1], 1)  # This closes the descriptors that came with it.
