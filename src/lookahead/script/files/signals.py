@@ -4,7 +4,8 @@ That is one which asks a process to end, or any whose handler ends the script. O
 can give them again.
 
 An exception from a handler must not come between a change and its note. So a signal that finds the runtime at work on a
-file is handled as that work ends, as if it had come a moment later.
+file is handled as that work ends, as if it had come a moment later. Nor must it be lost in one of the runtime's
+`finalizers`, so it is held until that has returned.
 """
 
 from __future__ import annotations
@@ -14,9 +15,10 @@ import posix
 import stat
 import sys
 from contextlib import suppress
+from time import monotonic
 
-from lookahead.core.marks import hide_runtime_frames
-from lookahead.process import origin, proc
+from lookahead.core.marks import hide_runtime_frames, set_fields
+from lookahead.process import finalizers, origin, proc
 from lookahead.script.files import raw
 from lookahead.script.files.arrivals import Arrivals
 from lookahead.script.patches import wrap
@@ -33,6 +35,7 @@ _ASKED_BY_WAITS = "timed out", "first to end", "has left its input"
 # An exception as one of these returns may be lost, or leave a block half entered.
 _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
+_LONGEST_HOLD = 5.0  # Seconds, after which a further signal may break a finalizer that waits.
 heard: dict[int, int] = {}
 """By signal: how often a handler of the script's has taken it and returned."""
 _raised: set[tuple[int, type]] = set()  # By a stop's handler. The exception itself would keep frames alive.
@@ -48,18 +51,30 @@ class _Handler:
 
     def __init__(self, func: Any, tell: Callable[[bool, bool], None]) -> None:
         self.func, self._tell = func, tell
+        self._held: list[BaseException] = []  # What `func` has raised inside a finalizer.
+        self._held_at = 0.0
 
-    def __call__(self, number: int, frame: FrameType | None) -> None:
+    def __call__(self, number: int, frame: FrameType | None) -> object:
         if asks_to_end := number in _STOPS:
             if sys.getprofile() is None and _is_busy(frame):
                 sys.setprofile(lambda *event: self._watch(number, *event[:2]))
-                return
+                return None
             if getattr(sys.getprofile(), "__module__", "") == __name__:  # A second signal does not wait.
                 sys.setprofile(None)
-            self._tell(False, _would_kill_children(number))
+            if not self._held:
+                self._tell(False, _would_kill_children(number))
+        handled, was_held = sys.exception(), bool(self._held)
         try:
+            if was_held:
+                raise self._held.pop()
             self.func(number, frame)
         except BaseException as error:
+            self._held_at = self._held_at if was_held else monotonic()
+            if finalizers.is_in_one(handled) and monotonic() < self._held_at + _LONGEST_HOLD:
+                if error.__context__ is handled:  # It may be the finalizer's own.
+                    set_fields(error, __context__=None)
+                self._held.append(error)
+                return finalizers.repeat(number)
             if asks_to_end or is_stop(error):
                 _raised.add((id(error), type(error)))
                 self._tell(True, False)
@@ -67,6 +82,7 @@ class _Handler:
             raise
         if not asks_to_end:
             heard[number] = heard.get(number, 0) + 1
+        return None
 
     def _watch(self, number: int, frame: FrameType, event: str) -> None:
         is_leaving = event == "return" and frame.f_code.co_name not in _UNSAFE_ENDS

@@ -52,7 +52,7 @@ class Taps:
         """The script has made a file object, with this raw file inside if it has a buffer."""
         if target := self._targets.get(handle.number):
             files, identity = self._opened, id(file)
-            files[identity] = target, ref(file, partial(files.pop, identity))  # A lambda would swallow a Ctrl-C.
+            files[identity] = target, ref(file, partial(files.pop, identity))
             if raw is None:
                 self._hook(FileIO)
             elif raw.closefd:  # Closing it takes the hook away.

@@ -1,0 +1,59 @@
+"""Python drops an exception that leaves a finalizer, so one from a signal's handler has to wait until that is over.
+
+A finalizer here is whatever runs as an object is freed: a `__del__`, a weak reference's callback, or the clean-up of a
+generator. Those of the script and its packages are left as they are under Python.
+"""
+
+from __future__ import annotations
+
+import sys
+from _thread import interrupt_main
+from _weakref import ref
+from functools import cache, partial
+
+from lookahead.process import origin
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from types import FrameType
+
+_OURS = "lookahead", "weakref", "_weakrefset"  # The last two have the callbacks of our weak containers.
+_CLOSES_FILE = "_close_raw"  # A file's finalizer is in C, and calls this.
+
+
+def is_in_one(handled: BaseException | None) -> bool:
+    """Whether the caller has interrupted one of the runtime's finalizers. `handled` is what was being handled then."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame and not origin.is_users(frame.f_code.co_filename):
+        if str(frame.f_globals.get("__name__")).partition(".")[0] in _OURS and _finalizes(frame, handled):
+            return True
+        frame = frame.f_back
+    return False
+
+
+def _finalizes(frame: FrameType, handled: BaseException | None) -> bool:
+    code = frame.f_code
+    if code.co_flags & origin.RESUMABLE:
+        return type(handled) is GeneratorExit
+    if code.co_name == _CLOSES_FILE:
+        return True
+    first = origin.variables(frame).get(next(iter(code.co_varnames), ""))
+    if not code.co_argcount and type(first) is tuple and first:  # A wrapper takes `*args`.
+        first = first[0]
+    if issubclass(type(first), ref):
+        return ref.__call__(first) is None  # type: ignore[arg-type]
+    destructor = next((vars(kind)["__del__"] for kind in type(first).__mro__ if "__del__" in vars(kind)), None)
+    return getattr(destructor, "__code__", None) is code
+
+
+def repeat(number: int) -> object:
+    """If a signal's handler returns this, Python calls it again at the next place where it looks for signals.
+
+    Python drops the value once the handler has returned, and that marks the signal as due with no bytecode in between.
+    """
+    return _repeater(number)()
+
+
+@cache
+def _repeater(number: int) -> type:
+    return type("Repeater", (), {"__del__": staticmethod(partial(interrupt_main, number))})  # type: ignore[arg-type]

@@ -1,0 +1,64 @@
+"""An exception from a signal's handler reaches the script, though the signal lands in a finalizer of the runtime's."""
+
+import pytest
+
+DROPS = """
+import _thread, functools, queue, threading
+from concurrent.futures import Future
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
+class Late(Exception):
+    pass
+
+def late(*_):
+    print("handled")
+    raise Late
+
+signal.signal(signal.SIGALRM, late)
+
+class Arrives:
+    "As this is freed, the signal becomes due. No bytecode runs until the next item of its list is freed too."
+    __del__ = staticmethod(functools.partial(_thread.interrupt_main, signal.{signal}))
+
+def client():
+    from lookahead.transport.clients import Client
+    return Client()
+
+def generator():
+    "It stands for one of the runtime's, such as a response's body."
+    source = "def body():\\n try: yield\\n finally: len(''), len('')"
+    exec(compile(source, client().close.__code__.co_filename, "exec"), names := dict(__name__="lookahead.body"))
+    next(body := names["body"]())
+    return body
+
+def file():
+    "Python's own part of closing it would lose the signal, so that comes in the runtime's part."
+    (opened := open("log", "w")).buffer.raw.truncate = Arrives()
+    return opened
+
+things = [{things}]
+try:
+    del things
+    for _ in range(1000):
+        pass
+    print("lost")
+except (KeyboardInterrupt, Late) as error:
+    print(type(error).__name__, error.__context__)
+"""
+THINGS = [f"{maker}(), Arrives()" for maker in ("queue.Queue", "Future", "client", "generator")] + ["file()"]
+
+
+@pytest.mark.parametrize("things", THINGS)
+@pytest.mark.parametrize(
+    ("signal", "printed"), [("SIGINT", "KeyboardInterrupt None\n"), ("SIGALRM", "handled\nLate None\n")]
+)
+def test_a_signal_that_comes_as_an_object_is_freed_is_not_lost(attempts, things, signal, printed):
+    attempts.write(DROPS.format(things=things, signal=signal))
+    outcome = attempts.run()
+    assert (outcome.stdout, outcome.stderr, outcome.code) == (printed, "", 0)
+
+
+def test_the_scripts_own_finalizer_drops_it_as_under_python(attempts):
+    attempts.write(DROPS.format(things="type('Own', (), dict(__del__=lambda _: None))(), Arrives()", signal="SIGINT"))
+    assert attempts.finish() == attempts.scripts.plain(attempts.path).stdout == "lost\n"
