@@ -329,7 +329,7 @@ so the checker flagged their 157 runs and could not compare them. The operator's
 **Teams, at `0272c9fd`.** Three teams' 36 further runs met 5 faults, none of which killed a gateway. Usage equalled the server's log (480, 484 and 488 calls), and a budget of 20,000 tokens stopped at 20,000.
 
 **Six bugs were shown by scripts with controls.** Five of those scripts pass at `bc607a9d`: a repeated batch ignored new data, calls that waited for slots passed a new budget, a side effect
-failed on a connection that the runtime had left idle, usage missed a stopped gateway's streams, and a row over its time limit could not go on. [A paused runner passes a rate](bugs/paused_runner_passes_rate.md), which is open.
+failed on a connection that the runtime had left idle, usage missed a stopped gateway's streams, and a row over its time limit could not go on. [A paused runner passes a rate](bugs/paused_runner_passes_rate.md), which was fixed later.
 
 **Seed 4 is not explained.** Eight runs passed time limits of 60 or 100 s, two got a `TimeoutError` that Python does not, and three had not ended 90 s after the last fault.
 Its cluster shared its cores with another, and gateways restarted runs over 200 times because a runner was slow or stopping. One run sent nothing for 171 s, and then passed its limit of 100 s.

@@ -92,8 +92,9 @@ I first suspected the warm interpreters, wrongly. What is left of a runner's los
 the frozen script still holds on the same machine, and the part of the call that had run, 2 s on average. So this design cannot reach 4 s with calls of 4 s.
 With runs this short, leaving a slow runner cost more than staying. That was not timed again.
 
-## A stream stays with the gateway until its place has proved safe
-The release resumed a printed stream after its runner's loss, and the design above parked it. Now a runner sends a stream only from a line that has
+## Tried and undone: a stream stays with the gateway until its place has proved safe
+`48a6bf11` has this, and the next section says why it was undone.
+`e5b1c4a` resumed a printed stream after its runner's loss, and the design above parked it. So a runner sends a stream only from a line that has
 gathered one without printing or acting (`runner/habits.py`), and keeps back what is printed during it. The price is that first streams and printed
 streams die with their gateway again, as in the release. The tables above are from before this change.
 
@@ -106,8 +107,9 @@ In one run of `faults_at_peak runner 90 12` on a shared machine, a lost runner's
 
 A server sends the rest of an answer down one connection, which ends on one machine. The providers' usual streams cannot be taken up on another, and a second
 request gives other words. So the loss of that machine parks a script that has used the start. A second runner as the sender would pass both tests, of the gateway's
-death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway is chosen now, since the loss that
-has to be survived is that of 2,000 runners at once. A stream on a gateway that is only paused or cut off is not lost, and [its rest is now fetched](bugs/paused-gateway-cuts-printed-stream.md).
+death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway was chosen for a time, since 2,000 runners
+may be lost at once. But that parked runs which 86da5a3f finished, and only the script's own runner parks none of those. So it is the runner again, unless `sends_calls = false`.
+A stream on a gateway that is only paused or cut off is not lost, and [its rest is now fetched](bugs/paused-gateway-cuts-printed-stream.md).
 
 `test_cut_short.py` has two tests whose scripts print the same stream. One kills every gateway, the other every runner, and both want the first answer's rest. The sender is chosen before the kill,
 so no rule passes both while a gateway or a runner holds the connection. These other ways were ruled out by reasoning:
@@ -116,9 +118,10 @@ so no rule passes both while a gateway or a runner holds the connection. These o
 |---|---|
 | If only output followed, supersede it and ask again | That asks again for a consumed result, against promise 3. It is `settle --not-done` with no operator, and the test of a waiting submit that has missed a settlement shows the result: the reader has the first words, and fails. |
 | Give a script no word before the last has come | It ends streaming, and a script that leaves a stream early would wait for all of it. |
+| Ask again, and go on if the second answer begins as the first did | Providers put a new id in each answer, and a sampled one has other words, so it would nearly always park all the same. |
 | Hold connections in a process beside the node | It passes tests that kill processes, and still dies with its machine. |
 
 ## Keeping output back lost it
 
 A model that tested the change cancelled a run while its runner kept printed words back, and they never reached `logs`. So that part was deleted (`f8035ae` has it).
-A stream that is printed at a line which had only gathered them now parks if its runner dies. Its two passing cases became expected failures, and a test of the cancel was added.
+A test of the cancel was added.

@@ -1,8 +1,9 @@
-# A paused runner lets the server get twice its rate
+# A paused runner let the server get twice its rate
 
 - **Found by:** A model that tested the cluster
 - **How it showed:** A fault campaign had 903 requests in a minute under `900rpm`, which was not traced. With a runner paused for 4 s just as the rate let its calls go, the server got 40 in a minute under `20rpm`.
-- **Cause:** From reading: `Flight.send` dates a call's charge as it orders the runner to send. The runner sends when it wakes, and the next calls go 61 s after the order.
-- **Fix:** **Still open,** and none was tried. The charge could be dated again when the runner is first heard from after the order.
-- **Test:** `tests/reproductions/teams/paused_runner_passes_rate.py`. It showed the bug in 4 of 4 runs. It is not strict, since the pause has to begin about when the rate lets the calls go.
-- **Cost:** None.
+- **Cause:** A call's minute began when it was let go. A runner that was paused, or any node that was slow to connect, wrote the request later.
+- **Fix:** A request that a node sends counts without end until it has been written, and for 61 s from then. A runner says so with `Left`. For a runner of an earlier release, the answer's first part shows it.
+  **Still open** for a tool with its own socket or command, whose write no node sees. Only its end shows that it has sent, and to count from then would take a third of the rate from calls of 30 s.
+- **Test:** `tests/session/test_late_requests.py`, on a virtual clock. It replaces the script that paused a real runner, whose result depended on the machine's speed.
+- **Cost:** One more message for each call under a rate.

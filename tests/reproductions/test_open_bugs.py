@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-BY_CHANCE = {"paused_runner_passes_rate"}
+BY_CHANCE: set[str] = set()
 FIXED = {
     "buffered_log_repeats_lines_on_resume",
     "claim_by_another_worker_taken_for_own",

@@ -81,7 +81,8 @@ class Provider:
 
     states_length = True  # Of a large answer.
 
-    async def send(self, key, request, *_, **__):
+    async def send(self, key, request, *_, leaving=bool, **__):
+        leaving()
         await asyncio.sleep(WIRE * self._dice.uniform(0.5, 1.5))
         self.log.append(arrival := Arrival(key, now := time.monotonic(), len(request.body) // 4))
         refusal = self._refusal(now, arrival.tokens)

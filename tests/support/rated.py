@@ -39,7 +39,8 @@ class Metered:
         """Return the least seconds in which that could have been spent, since the buckets were full at first."""
         return self.at_the_rate() - 60 + self.latency[0]
 
-    async def send(self, key, request, *_, **__):
+    async def send(self, key, request, *_, leaving, **__):
+        leaving()
         await asyncio.sleep(self._dice.uniform(WIRE, 0.2))
         system, now = json.loads(request.body)["system"], time.monotonic()
         read = len(system) // 4 * (system in self._cached)

@@ -56,6 +56,7 @@ class Send(NamedTuple):
     is_early: bool
     drain_seconds: float  # Until what age to read a stream that nobody wants, or 0 if a hang-up frees its slot.
     patience: float | None  # A longer read timeout for the connection. The script's own then gives an `Overran`.
+    is_metered: bool = False  # It counts against a rate, so the gateway wants to hear that it has `Left`.
 
 
 @record
@@ -82,6 +83,13 @@ class Recount(NamedTuple):
 
 
 # From the runner.
+
+
+@record
+class Left(NamedTuple):
+    """The request has been written. A runner of an earlier release does not say so."""
+
+    number: int
 
 
 @record

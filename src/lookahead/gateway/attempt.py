@@ -207,7 +207,7 @@ class Attempt:
         elif kind is Restore:
             return self.session.restore(message.parts, message.effect)
         elif kind is Flying and self.session.courier:
-            return self.session.take_over(message, self.session.courier.expect(message.number))
+            return self.session.take_over(message, self.session.courier.expect(message.number, message.age))
         elif kind in (Rejoined, NoScript):
             return self._hear_answer(message)
         self.session.receive(message)

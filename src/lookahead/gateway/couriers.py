@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from typing import Any
@@ -16,7 +15,7 @@ from typing import Any
 from lookahead.core import orders
 from lookahead.core.messages import Part
 from lookahead.core.nodes import BEAT_SECONDS
-from lookahead.core.orders import Came, Counted, Landed, Overran, Recount, Send, Steer
+from lookahead.core.orders import Came, Counted, Landed, Left, Overran, Recount, Send, Steer
 
 _LOOK_SECONDS = 0.25
 _LATE_SECONDS, _GAP_SECONDS = 1.25 * BEAT_SECONDS, 2.5 * BEAT_SECONDS
@@ -30,12 +29,13 @@ class Undelivered(Exception):
 class Order:
     """One try that a runner makes."""
 
-    def __init__(self, send: Callable[[Any], None], number: int) -> None:
+    def __init__(self, send: Callable[[Any], None], number: int, age: float = 0.0) -> None:
         self._send, self.number = send, number
         self._loop = asyncio.get_running_loop()
-        self.placed_at = self._loop.time()
+        self.placed_at = self._loop.time() - age
         self.is_over = False  # The runner's connection to the server has ended, or must have.
         self.on_over: Callable[[], None] | None = None
+        self.on_left: Callable[[], None] | None = None
         self.longest_seconds = 0.0  # For how long its server may work on it unseen,
         self.ends_at_hang_up = False  # and whether that work ends with its runner.
         self.is_heard = True  # This gateway wants its parts.
@@ -72,7 +72,7 @@ class Order:
                 self._waiter.set_result(None)
 
     def end(self) -> None:
-        self.is_over, on_over, self.on_over = True, self.on_over, None
+        self.is_over, on_over, self.on_over, self.on_left = True, self.on_over, None, None
         if on_over:
             on_over()
 
@@ -86,7 +86,7 @@ class Courier:
         self._numbers = itertools.count()
         self._unreached: set[str] = set()
         self._heard_at = asyncio.get_running_loop().time()
-        self._back_at = -math.inf  # When the last gap in its runner's words ended.
+        self._back_at = self._heard_at  # When the last gap in its runner's words ended. One comes before any link.
 
     def order(self, send: Send, longest_seconds: float, ends_at_hang_up: bool) -> Order:
         """Give this order its number, and send it."""
@@ -96,8 +96,9 @@ class Courier:
         order.longest_seconds, order.ends_at_hang_up = longest_seconds, ends_at_hang_up
         return order
 
-    def expect(self, number: int) -> Order:
-        self.orders[number] = Order(self.send, number)
+    def expect(self, number: int, age: float = 0.0) -> Order:
+        """A try that another link has ordered is `age` seconds old."""
+        self.orders[number] = Order(self.send, number, age)
         return self.orders[number]
 
     def reaches(self, origin: str) -> bool:
@@ -117,9 +118,13 @@ class Courier:
         now = asyncio.get_running_loop().time()
         self._back_at, self._heard_at = now if now - self._heard_at > _GAP_SECONDS else self._back_at, now
 
-    def hear(self, news: Came | Overran | Landed) -> None:
+    def hear(self, news: Left | Came | Overran | Landed) -> None:
         """A runner that has been silent may have been cut off from the server too, so its failure is no result."""
-        if order := self.orders.get(news.number):
+        order = self.orders.get(news.number)
+        if isinstance(news, Left):
+            if order and order.on_left:
+                order.on_left()
+        elif order:
             failure = news.part.failure if isinstance(news, Came) else None
             is_broken = isinstance(news, Overran) or (failure and failure.kind in ("read_timeout", "disconnected"))
             order.hear(Landed(news.number) if is_broken and self.was_away(order.placed_at) else news)

@@ -1,4 +1,7 @@
-"""For how long a run's needed calls waited at the gateway before they left: for a slot, a pause or another try."""
+"""For how long a run's needed calls waited at the gateway before they left: for a slot, a pause or another try.
+
+A stream whose start is kept from the script counts as having left that much later.
+"""
 
 from __future__ import annotations
 
@@ -8,6 +11,7 @@ from collections.abc import Mapping
 
 from lookahead.core.identity import OF_PROCESS
 from lookahead.core.messages import LEAST_DELAY, UNDER_WAY
+from lookahead.gateway.early_streams import MOMENT, seems_sent_at
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.interfaces import FlightOwner
 
@@ -20,7 +24,8 @@ class Delays:
         self._ended: dict[str, tuple[float, float, float]] = {}  # When each of the latest was needed, left and ended.
 
     def ended(self, call: FlightOwner[Flight]) -> None:
-        if call.needed_at is not None and (seconds := _of(call)):
+        was_on_time = call.flight and call.flight.began_early  # Its head start has made up for a moment's hold.
+        if call.needed_at is not None and (seconds := _of(call)) > (MOMENT + LEAST_DELAY if was_on_time else 0):
             self._ended[call.key] = call.needed_at, call.needed_at + seconds, time.time()
             if len(self._ended) > _MOST_KEPT:
                 del self._ended[next(iter(self._ended))]
@@ -49,7 +54,7 @@ class Delays:
             return self._ended.get(key)
         if call.needed_at is None or not _of(call):
             return None
-        return call.needed_at, (call.flight and call.flight.started) or math.inf, math.inf
+        return call.needed_at, (call.flight and seems_sent_at(call.flight)) or math.inf, math.inf
 
     def _sum(self, keys: str) -> float:
         return sum(min(times[1], time.time()) - times[0] for times in map(self._times, keys.split()) if times)
@@ -58,5 +63,5 @@ class Delays:
 def _of(call: FlightOwner[Flight]) -> float:
     if call.needed_at is None or (call.done and not call.flight):
         return 0.0
-    seconds = ((call.flight and call.flight.started) or time.time()) - call.needed_at
+    seconds = ((call.flight and seems_sent_at(call.flight)) or time.time()) - call.needed_at
     return seconds if seconds > LEAST_DELAY else 0.0

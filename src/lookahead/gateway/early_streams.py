@@ -1,7 +1,8 @@
 """What happens when the script reaches a stream that has not ended, and that may yet turn out to be no success.
 
 What the script has read cannot be taken back, so keeping a stream from it would hide more failures. But a script may
-time a stream's first byte, and must not wait longer for that than under plain Python.
+time a stream's first byte, and must not wait longer for that than under plain Python. So `delays` keeps any longer
+wait off the script's timers.
 """
 
 from __future__ import annotations
@@ -10,7 +11,7 @@ import time
 
 from lookahead.gateway.flight import Flight
 
-_MOMENT = 0.25  # Guesses that began together end together, so a failure is often this close. No model starts sooner.
+MOMENT = 0.25  # Guesses that began together end together, so a failure is often this close. No model starts sooner.
 _WARY_SECONDS = 60.0  # For so long after one of a run's streams has failed, the others are expected to.
 _LONGEST = 30.0
 
@@ -23,14 +24,21 @@ def withheld_until(flight: Flight, needed_at: float) -> float:
     """
     congestion, until = flight.gate.quota.congestion, 0.0
     if flight.began_early:
-        until = needed_at + min(needed_at - flight.started, max(flight.seconds_to_first_data, _MOMENT))
+        until = needed_at + min(needed_at - flight.started, max(flight.seconds_to_first_data, MOMENT))
     if not congestion.footprint.has_guessed(flight.gate.now()):
         return until
     if time.monotonic() - flight.session.stream_failed_at < _WARY_SECONDS:
         return max(until, flight.started + min(2 * congestion.typical, _LONGEST))
     if not any(part.data for part in flight.held):  # A refusal may come as the first event.
-        return max(until, flight.started + _MOMENT)
+        return max(until, flight.started + MOMENT)
     return until
+
+
+def seems_sent_at(flight: Flight) -> float:
+    """When a try would have had to leave, for its first data to come as late as they have been given to the script."""
+    if flight.withheld_to is None:
+        return flight.started
+    return max(flight.started, min(flight.withheld_to, time.time()) - flight.seconds_to_first_data)
 
 
 def may_echo_later(flight: Flight, is_model: bool) -> bool:

@@ -29,7 +29,7 @@ from lookahead.core.nodes import (
     Hello,
     Prepare,
 )
-from lookahead.core.orders import Came, Counted, Landed, Overran, disk_of
+from lookahead.core.orders import Came, Counted, Landed, Left, Overran, disk_of
 from lookahead.core.presence import Standstill
 from lookahead.core.wire import fit
 from lookahead.gateway.couriers import Courier, Couriers
@@ -404,7 +404,7 @@ class Fleet:
         if type(message) is Envelope:
             if guest := runner.guests.get(message.run):
                 guest.hear(message.epoch, message.message)
-        elif type(message) in (Came, Overran, Landed) and runner.courier:
+        elif type(message) in (Left, Came, Overran, Landed) and runner.courier:
             runner.courier.hear(message)
         elif type(message) is Counted:
             if runner.courier and disk_of(message.link) == disk_of(runner.courier.link):  # It speaks only for itself.

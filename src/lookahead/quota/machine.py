@@ -234,11 +234,12 @@ class Quota(Generic[H]):
         number: int | None = None,
         weight: Weight | None = None,
         scope: Scope = _ANY_SCOPE,
+        leaves_later: bool = False,
     ) -> None:
-        """Of a run's guesses with equal odds, the lowest `number` goes first."""
+        """Of a run's guesses with equal odds, the lowest `number` goes first. The rest is as in `need`."""
         weight = weight or Weight(tokens)
-        self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number, scope=scope)
-        self._claims[holder].turn = self.backlog.next_turn(run)
+        claim = self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number)
+        claim.scope, claim.leaves_later, claim.turn = scope, leaves_later, self.backlog.next_turn(run)
         self._hoping_keys[scope.key] += 1
         self.rank(holder, odds)
 

@@ -17,7 +17,7 @@ from typing import Any
 from lookahead.core import orders
 from lookahead.core.messages import Failure, Part, Pull, Request
 from lookahead.core.nodes import SILENT_SECONDS
-from lookahead.core.orders import Came, Counted, Landed, Overran, Send, Steer
+from lookahead.core.orders import Came, Counted, Landed, Left, Overran, Send, Steer
 from lookahead.quota.limit import SLOWEST_SECONDS
 from lookahead.runner.leeway import Leeway
 from lookahead.transport import framing, http1
@@ -117,6 +117,7 @@ class Try:
                 may_time_out=self._may_time_out,
                 batch_seconds=self._batch_seconds,
                 wanted=self._check_grant,
+                leaving=self._leaving,
             )
             async with contextlib.aclosing(sending) as parts:
                 async for part in parts:
@@ -133,6 +134,10 @@ class Try:
         if not (self._listener or self._granter.is_open):
             self.is_wanted = False
             raise asyncio.CancelledError
+
+    def _leaving(self) -> None:
+        if self.order.is_metered:  # Only after the write, since a pause can come just before it.
+            self._loop.call_soon(self._granter.send, Left(self.order.number))
 
     async def _pass_on(self, part: Part) -> None:
         self.parts.append(part)
