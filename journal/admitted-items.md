@@ -44,7 +44,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 34 | tracer leaves a busy thread | fixed (park) | busy_thread_outlasts_tracer |
 | script 35 | link by C code | fixed earlier | c_link_delivers_again |
 | script 36, 40 | A lookup predates C code's wait | fixed in part, open | [unknown-means-stale.md](unknown-means-stale.md), [c_read_that_does_not_block](bugs/c_read_that_does_not_block.md) |
-| script 38 | A streamed guess is held, so a first-byte watchdog can fire | repeated; not changed | At a server that answers at once, the first byte took 0.28 s, so only a shorter watchdog fires. Without the hold, [failed guesses reach the script](only-whole-successes.md) |
+| script 38 | A streamed guess is held, so a first-byte watchdog can fire | fixed for timers; open for the clock | [held_stream_fires_watchdog](bugs/held_stream_fires_watchdog.md) |
 | script 42 | Needless parks with databases | not tried | Parks only |
 | script 45 | The test that CI refused | fixed | [garbage_taken_for_use_of_address](bugs/garbage_taken_for_use_of_address.md) |
 | cluster 1 | Collapse after a zone is lost | not repeated | 9 gateways on one full core, 240 live runs: journal/proof-on-many-machines.md. Stays in the README |
@@ -93,7 +93,8 @@ The models that tested each part left leads. This table has the outcomes of thos
 | README: aiohttp total | Over 256 queued | fixed by an estimate, in-process test only | transport/test_scripts.py |
 | README: raw socket and lock; tool passes quota | 10-minute stall; excess | fixed; idle generator and C code open | script/test_slots.py |
 | README: local resume waits | Endless stream | fixed for GET (30 s), open for POST | transport/test_giving_up.py |
-| README: stream dies with node | | open | proof in journal/who-sends-calls.md |
+| README: stream dies with node | | fixed for a gateway; open for a runner, as at 86da5a3f | The proof is in [who-sends-calls.md](who-sends-calls.md) |
+| leads, clients | aiohttp accepts bytes after the end of an answer | within the brief | Repeated with three framings. Plain aiohttp raises only if they come in the same read as the answer. When they came 0.2 s later, it gave what the runtime gives. |
 | leads, clients | A WAL reader sees a command's later commit | fixed | [sqlite_redo_misses_other_programs](bugs/sqlite_redo_misses_other_programs.md) |
 | leads, clients | A reopened PostgreSQL cursor gives later rows | fixed | [redone_update_overwrites_later_commit](bugs/redone_update_overwrites_later_commit.md) |
 | leads, clients | A watch misses `EXPIRE`; `reset()` keeps `SELECT` | fixed | [redis_watch_misses_expiry](bugs/redis_watch_misses_expiry.md) |
