@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psutil
 import pytest
@@ -33,6 +33,14 @@ for word in sys.argv[2:]:
         time.sleep(0.05)
     with open(f"{sys.argv[1]}/paid", "a") as file:
         print(word, file=file)
+"""
+REPLAYS = """
+import pathlib, sys
+from lookahead.cluster.chains import Chain
+from lookahead.cluster.scratch import replayed
+with replayed(Chain(pathlib.Path(sys.argv[1]))):
+    print("serving", flush=True)
+    sys.stdin.read()
 """
 ONE_OF_EACH = "--gateways=1", "--runners=1"
 
@@ -376,3 +384,24 @@ def test_a_batch_starts_no_row_again_after_a_restore(scripts, tmp_path):
         client.resume_batch("b")
         assert client.wait_batch("b").counts == {"parked": 2}
     assert (tmp_path / "paid").read_text() == "one\ntwo\n"
+
+
+def test_a_scratch_server_ends_with_the_program_that_started_it(tmp_path):
+    with StoreNodes(tmp_path / "cluster") as nodes:
+        control.start(nodes.config, "archive1")
+        assert nodes.commit()
+        wait_for_archive(nodes.config)
+        chain = Chains(nodes.config.node("archive1")).newest_first()[0]
+        command = [sys.executable, "-c", REPLAYS, chain.folder]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+            assert program.stdout.readline() == b"serving\n"
+            [server] = psutil.Process(program.pid).children()
+            program.kill()
+            program.wait()
+        with suppress(psutil.NoSuchProcess):
+            try:
+                wait_until(lambda: server.status() == psutil.STATUS_ZOMBIE, 60)
+            except AssertionError:
+                with suppress(psutil.NoSuchProcess):
+                    server.send_signal(signal.SIGQUIT)
+                raise

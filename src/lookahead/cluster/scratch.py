@@ -28,6 +28,8 @@ START = 0
 
 _POLL_SECONDS = 0.05
 _PAST_THE_END = "recovery ended before configured recovery target was reached"
+# Runs a server that quits when its input ends, which it does however this process dies.
+_UNTIL_INPUT_ENDS = "/bin/sh", "-c", 'exec 3<&0; (read -r _ <&3; kill -s QUIT 0) & exec "$@" 3<&-', "sh"
 
 
 class PastTheEnd(Exception):
@@ -126,8 +128,8 @@ def _serving(chain: Chain, pgdata: Path, scratch: Scratch) -> Iterator[Scratch]:
     said = pgdata / "server.log"
     with said.open("wb") as log:
         postgres = str(programs.postgres_folder(pgdata) / "postgres")
-        command = [*programs.leave_root(pgdata), postgres, "-D", str(pgdata.resolve())]
-        server = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/")
+        command = [*programs.leave_root(pgdata), *_UNTIL_INPUT_ENDS, postgres, "-D", str(pgdata.resolve())]
+        server = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, cwd="/", process_group=0)
     try:
         while not _answers(scratch):
             if server.poll() is not None:
@@ -139,7 +141,7 @@ def _serving(chain: Chain, pgdata: Path, scratch: Scratch) -> Iterator[Scratch]:
         yield scratch
     finally:
         server.send_signal(signal.SIGQUIT)
-        server.wait()
+        server.communicate()
 
 
 def _answers(scratch: Scratch) -> bool:
