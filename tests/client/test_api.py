@@ -129,6 +129,8 @@ class Flaky:
                 cut = self.cuts.pop() if self.cuts else None
                 if cut == "freeze":
                     request.read()
+                elif cut == "older":
+                    connection.sendall(b"HTTP/1.0 404 Not Found\r\n\r\ninstall the cluster's release")
                 else:
                     connection.sendall(reply[:cut])
 
@@ -144,6 +146,13 @@ def test_a_frozen_gateway_is_left_for_another(monkeypatch):
     monkeypatch.setattr(gateways, "SILENCE_SECONDS", 0.2)
     with ExitStack() as stack:
         assert Flaky(stack, b"all of it", ["freeze"]).client.wait("r").stdout == b"all of it"
+
+
+def test_a_gateway_of_an_older_release_is_left_for_another_unless_all_are_older():
+    with ExitStack() as stack:
+        assert Flaky(stack, b"all of it", ["older"]).client.wait("r").stdout == b"all of it"
+        with pytest.raises(Refused, match="install the cluster's release"):
+            Flaky(stack, b"", ["older"] * 2).client.wait("r")
 
 
 def test_a_cluster_that_never_answers_is_reported(monkeypatch):

@@ -20,6 +20,13 @@ _SHUNNED_SECONDS = 60.0
 _BLOCK = 1 << 18
 
 
+class _NotUnderstood(Refused):
+    """A gateway lacks this protocol or operation, and has done nothing. During an upgrade, another may have it."""
+
+
+_REFUSALS = {b"404": _NotUnderstood, b"429": TooOften}
+
+
 class Gateways:
     def __init__(self, config: Config) -> None:
         self._credential, self._tls = config.secret, config.client_tls()
@@ -37,15 +44,18 @@ class Gateways:
         """Yields values up to the `Answer`. Each gateway that is tried is given what `args` returns then."""
         failing_since, pause = None, 0.05
         while True:
-            reasons = []
-            for node in self._in_order(args()[0]):
+            reasons, nodes, older = [], self._in_order(args()[0]), 0
+            for node in nodes:
                 try:
                     for value in self._exchange(node, operation, wire.pack(args())):
                         failing_since, pause = None, 0.05
                         if value is not None and type(value) is not wire.Unknown:
                             yield value
                     return
-                except OSError as error:
+                except (OSError, _NotUnderstood) as error:
+                    older += isinstance(error, _NotUnderstood)
+                    if older == len(nodes):
+                        raise Refused(str(error)) from None
                     self._failed[node.name] = time.monotonic()
                     reasons.append(f"{node.name} at {node.address('api')}: {str(error) or 'it hung up'}")
             failing_since = failing_since or time.monotonic()
@@ -102,7 +112,7 @@ class Gateways:
         if status != b"200":
             reason = response.read(2000).decode(errors="replace")
             self._answered |= reason == NO_STORE
-            refusal = TooOften if status == b"429" else Refused
+            refusal = _REFUSALS.get(status, Refused)
             raise refusal(f"{node.name} refused: {reason}") if status[:1] == b"4" else ConnectionError(reason)
 
     def _connect(self, node: Node) -> socket.socket:
