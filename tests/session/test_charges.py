@@ -87,6 +87,19 @@ def test_only_what_the_server_states_as_usage_is_charged(path, answer, tokens):
     assert (used["tokens"], used["estimated_tokens"]) == (tokens, 0)
 
 
+def test_usage_is_read_from_an_answer_in_brotli():
+    """A script's client asks for that if its own packages have it."""
+    packed = bytes.fromhex(  # A whole answer that states `USAGE`.
+        "1b4800901d07ceb93c7e04c9e3565318d4c952bf50052d7ea162a349169dbe8071ca9906846d016605d60e72d8808368d681"
+        "7efa3e7b3daa2e91155a1b644a8f934eb9c0d14fb107"
+    )
+    head = Head(200, "OK", (("Content-Type", "application/json"), ("Content-Encoding", "br")))
+    reader = Reader(True, f"https://provider.test{MESSAGES}")
+    reader.read(Part("key", 0, packed[:20], False, head))
+    reader.read(Part("key", 1, packed[20:], True))
+    assert (reader.tokens, reader.is_success) == (100, True)
+
+
 def test_writes_to_the_cache_are_told_from_fresh_input():
     usage = {"input_tokens": 900, "input_tokens_details": {"cached_tokens": 50, "cache_write_tokens": 800}}
     used, [span] = play(RESPONSES, {"status": "completed", "usage": usage | {"output_tokens": 100}})

@@ -174,7 +174,7 @@ def _is_failure(event: dict[str, Any]) -> bool:
 
 
 def decoder(encoding: str) -> Callable[[bytes], bytes] | None:
-    """A client asks for Brotli or Zstandard only if it has the package, which a gateway elsewhere may lack."""
+    """A client asks for Brotli or Zstandard only if it has the package. The `cluster` extra gives a gateway both."""
     if encoding in ("gzip", "deflate"):
         inflater = zlib.decompressobj(zlib.MAX_WBITS | 32)  # This takes either header.
         return lambda data: inflater.decompress(data, _MOST_INFLATED)
@@ -182,14 +182,21 @@ def decoder(encoding: str) -> Callable[[bytes], bytes] | None:
 
     for name, make in _PACKAGES.get(encoding, {}).items():
         try:
-            return make(importlib.import_module(name))  # type: ignore[no-any-return, no-untyped-call]
+            return make(importlib.import_module(name))
         except ImportError:
             continue
     return None
 
 
-_PACKAGES = {
-    "br": dict.fromkeys(("brotli", "brotlicffi"), lambda package: package.Decompressor().process),
+def _brotli(package: Any) -> Callable[[bytes], bytes]:
+    inflater = package.Decompressor()
+    if not hasattr(inflater, "can_accept_more_data"):  # A local script's package from before 1.2, which has no limit.
+        return inflater.process  # type: ignore[no-any-return]
+    return lambda data: inflater.process(data, output_buffer_limit=_MOST_INFLATED)
+
+
+_PACKAGES: dict[str, dict[str, Callable[[Any], Callable[[bytes], bytes]]]] = {
+    "br": dict.fromkeys(("brotli", "brotlicffi"), _brotli),
     "zstd": {
         "compression.zstd": lambda package: package.ZstdDecompressor().decompress,
         "zstandard": lambda package: package.ZstdDecompressor().decompressobj().decompress,
