@@ -24,3 +24,14 @@ counts, and one for a whole answer replaces an estimate. During a rolling upgrad
 
 Three teams' usage was compared with their server's log in four loads. It was exact with no faults, and with gateways and replicas killed or restarted, and a budget of 20,000 tokens stopped at just that.
 With runners paused or killed, it had up to 12 calls too many in 900. Those are probably orders that the runner never carried out, which its gateway cannot tell from calls that it did.
+A later load with more gateways killed [lacked 1% to 2% of its calls](bugs/usage_misses_lost_gateways_calls.md), which is mended.
+
+## Commands
+
+A command such as `curl` has the team's key, and speaks TLS with the provider itself. So no node sees its model or its usage. These were weighed, and none was built:
+
+| Option | Why it fails |
+|---|---|
+| Count connections or bytes at the runner's network | It cannot tell a model call from a download, or one call from a hundred on one connection. |
+| Hold every command while the budget is spent | A team that calls only by commands never spends its budget, and `git` would wait too. |
+| A proxy that opens TLS with its own authority | A command may ignore the proxy or pin its certificates. Only keeping the key from the script would bind it, and then each signed request fails. |

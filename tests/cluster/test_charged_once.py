@@ -39,7 +39,8 @@ def test_calls_count_once_after_a_cancel_and_after_their_gateway_was_paused(star
     sim.script(["hold"])
     run = client.submit(script, env=sim.env("paused"))
     wait_until(lambda: sim.log("paused"), 120)
-    [(boot,)] = stored("SELECT owners[epoch] FROM lookahead.runs")
+    last_report = "SELECT boot, number FROM lookahead.open_tries JOIN lookahead.usage_reports USING (boot)"
+    [(boot, number)] = wait_until(lambda: stored(last_report), 120)
     [pid] = (node["pid"] for node in cluster.nodes() if node["name"] == boot.partition("/")[0])
     os.kill(pid, signal.SIGSTOP)
     try:
@@ -47,7 +48,7 @@ def test_calls_count_once_after_a_cancel_and_after_their_gateway_was_paused(star
         wait_until(lambda: stored("SELECT FROM lookahead.usage"), 120)
     finally:
         os.kill(pid, signal.SIGCONT)
-    wait_until(lambda: (boot,) in stored("SELECT boot FROM lookahead.usage_reports"), 120)
+    wait_until(lambda: (boot,) in stored(f"SELECT boot FROM lookahead.usage_reports WHERE number > {number}"), 120)
     assert counted() == (1, int(client.wait(run).stdout), 0) and len(sim.log("paused")) == 1
 
     sim.script(["hold"])
@@ -72,3 +73,33 @@ def test_a_stream_that_would_die_with_its_gateway_counts_before_its_end_and_once
     sim.release()
     assert client.wait(run).code == 0
     wait_until(lambda: counted() == [(1, False)], 60)
+
+
+def test_a_call_counts_once_though_its_gateway_and_its_runner_are_lost_together(start_cluster, start_sim, scripts):
+    cluster, sim = start_cluster("--runners=1", "--gateways=2"), start_sim()
+    client, script = Team(cluster, "red").client, scripts.write(ASK)
+
+    def counted():
+        return [(row["calls"], row["estimated_tokens"] > 0) for row in client.usage()["usage"]]
+
+    def stored(query):
+        with primary(load(cluster.config)) as store:
+            return store.execute(query).fetchall()
+
+    sim.script(["hold"])
+    run = client.submit(script, env=sim.env("whole"))
+    wait_until(lambda: stored("SELECT FROM lookahead.open_tries"), 120)
+    sim.release()
+    assert client.wait(run).code == 0
+    wait_until(lambda: not stored("SELECT FROM lookahead.open_tries"), 60)
+    assert counted() == [(1, False)]
+
+    sim.script(["hold"])
+    client.submit(script, env=sim.env("lost"))
+    wait_until(lambda: sim.log("lost"), 120)
+    [(boot,)] = wait_until(lambda: stored("SELECT boot FROM lookahead.open_tries"), 120)
+    pids = {node["name"]: node["pid"] for node in cluster.nodes()}
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for name in boot.partition("/")[0], "runner1":
+            os.killpg(pids[name], number)
+    wait_until(lambda: counted() == [(2, True)], 120)

@@ -2,7 +2,8 @@
 
 A try that a runner sends outlives its gateway, which cannot know whether another will go on with it. So every gateway
 charges for each try that it has had. Unless it has saved the try's end as the run's owner, the charge bears the try's
-name, and the store keeps one charge for each name.
+name, and the store keeps one charge for each name. The store is also told which of these tries are open. Should this
+gateway be lost, and no other charge for one, it counts at its likely size. A budget has the lost grant in its place.
 
 A try that the gateway sends dies with it. So the next report charges it by name at its likely size, until its end
 replaces that.
@@ -37,6 +38,7 @@ class _Opened(NamedTuple):
     model: str
     likely: int  # Tokens.
     name: str = ""  # Under which it stands charged at that size.
+    is_listed: bool = False  # The store knows that a runner is sending it.
 
 
 def _split(tokens: int, prompt: int) -> tuple[int, ...]:
@@ -135,19 +137,29 @@ class Till:
         }
 
     def charge_lasting(self, is_leaving: bool = False) -> None:
-        """Charge the open tries that would die with this gateway. If it `is_leaving`, they need its grant no more."""
+        """List the open tries that runners send, and charge those that would die with this gateway.
+
+        If it `is_leaving`, the latter need its grant no more.
+        """
         for flight, opened in list(self.opened.items()):
-            if not (flight.by_node and flight.started) or flight.name or flight.sent:
+            if not (flight.by_node and flight.started) or flight.sent:
+                continue
+            if flight.name:
+                if not opened.is_listed:
+                    self.opened[flight] = opened._replace(is_listed=True)
+                    self.named.append(self._estimate(flight, opened) | {"open": flight.name})
                 continue
             if not opened.name:
                 self.opened[flight] = opened = opened._replace(name=uuid.uuid4().hex)
-                figures = self.figures(flight, opened.model, opened.likely, _split(opened.likely, opened.prompt), False)
-                names = {"script": opened.script, "model": opened.model, "try": opened.name, "is_whole": False}
-                self.named.append(figures | names)
+                self.named.append(self._estimate(flight, opened) | {"try": opened.name, "is_whole": False})
             if is_leaving:
                 self.account.close(opened.most, opened.is_guess)
                 self.opened[flight] = opened._replace(most=Amount())
                 self.account.open(Amount(), opened.is_guess)
+
+    def _estimate(self, flight: Flight, opened: _Opened) -> dict[str, Any]:
+        figures = self.figures(flight, opened.model, opened.likely, _split(opened.likely, opened.prompt), False)
+        return figures | {"script": opened.script, "model": opened.model}
 
     def _lines(self) -> tuple[dict[asyncio.Future[None], Amount], ...]:
         return self._needed, self._guesses
@@ -218,6 +230,8 @@ class Purse:
                 till.used[self._script, span.model].update(figures)
             till.account.spend(Amount(tokens, figures["charged"]))
             till.unseen_input = max(till.unseen_input, tokens - usage[-1])
+        if opened and opened.is_listed and not name:
+            till.named.append({"ended": flight.name})
         if opened:
             till.account.close(opened.most, opened.is_guess)
             till.wake()

@@ -13,6 +13,10 @@ from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
 
 FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost", "estimated_tokens"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
+_WITH_LOST_TRIES = """(
+    SELECT * FROM usage UNION ALL SELECT lost.* FROM open_tries, jsonb_populate_record(NULL::usage, charge) lost
+    WHERE boot NOT IN (SELECT boot FROM gateways WHERE state = 'live')
+) used"""
 
 
 class Usage:
@@ -23,6 +27,7 @@ class Usage:
     async def report(self, used: Sequence[Mapping[str, Any]], bids: Sequence[Mapping[str, Any]]) -> None:
         """Add to the usage, and replace this gateway's grants. It counts once, however often the statement is sent."""
         self._reported += 1
+        used = [{**line, "boot": self._boot} if "open" in line else line for line in used]
         values = [self._boot, self._reported, Jsonb(used), Jsonb(bids)]
         await self._reports.run(f"SELECT report_usage(%s, %s::bigint, %s, %s), {UNLOCK_AT_ONCE}", values)
 
@@ -63,7 +68,7 @@ class Usage:
         groups = [name for name in GROUPS if name in by]
         columns = ", ".join(groups)
         found = await self._queries.run(
-            f"SELECT {columns}, {_SUMS} FROM usage WHERE team = coalesce(%s, team) AND day >= %s "
+            f"SELECT {columns}, {_SUMS} FROM {_WITH_LOST_TRIES} WHERE team = coalesce(%s, team) AND day >= %s "
             f"GROUP BY {columns} ORDER BY sum(tokens) DESC, {columns}",
             [team, since],
             barrier=False,
