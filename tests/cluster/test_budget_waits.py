@@ -216,3 +216,18 @@ ask("seen")
     client.run(script(text), env=sim.env("unseen"))
     wait_until(lambda: counted(client, "calls"), 60)
     assert counted(client, "calls") == len(sim.log("unseen"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`http.client` is followed only on marked routes")
+def test_an_unmarked_call_by_http_client_counts(cluster, script, sim):
+    text = """
+import http.client
+connection = http.client.HTTPConnection(URL.split("/")[2])
+connection.request("POST", "/v1/chat/completions", body("unseen"), HEADERS)
+connection.getresponse().read()
+ask("seen")
+"""
+    client = Team(cluster, "unmarked").client
+    client.run(script(text), env=sim.env("unmarked"))
+    wait_until(lambda: counted(client, "calls"), 60)
+    assert counted(client, "calls") == len(sim.log("unmarked"))

@@ -1,6 +1,7 @@
 """What a team is charged for each kind of answer, and what its budget sets aside. On a virtual clock."""
 
 import asyncio
+import gzip
 import json
 import time
 from collections import Counter
@@ -36,7 +37,7 @@ def words(tokens):
     return [{"choices": [{"delta": {"content": " the"}}]}] * tokens + [{"choices": [{"finish_reason": "stop"}]}]
 
 
-def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, calls=1):
+def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, calls=1, is_packed=False):
     """Make so many calls at once, and return the team's usage, with the run's spans."""
 
     class Model(Provider):
@@ -51,6 +52,8 @@ def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, c
         balance = Balance("red", budget=budget and Budget(budget, "tokens", "month"))
         till.account.confirm(balance, budget or 0, time.monotonic())
         request = Request(method, f"https://provider.test{path}", (), json.dumps(asked).encode() * (method == "POST"))
+        if is_packed:
+            request = request._replace(headers=(("Content-Encoding", "gzip"),), body=gzip.compress(request.body))
         for number in range(calls):
             session.receive(Need(f"key{number}", Call("ask", quota, "script.py:1"), request, not quota))
         await asyncio.sleep(20)
@@ -85,6 +88,12 @@ def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, c
 def test_only_what_the_server_states_as_usage_is_charged(path, answer, tokens):
     used, _ = play(path, answer)
     assert (used["tokens"], used["estimated_tokens"]) == (tokens, 0)
+
+
+def test_an_unmarked_call_with_a_compressed_body_is_charged():
+    used, _ = play(MESSAGES, {"stop_reason": "end_turn", "usage": USAGE}, quota=None, is_packed=True)
+    assert (used["tokens"], used["estimated_tokens"]) == (100, 0)
+    assert not play(MESSAGES, {"delivered": True}, quota=None, is_packed=True)[0]["tokens"]
 
 
 def test_usage_is_read_from_an_answer_in_brotli():

@@ -90,7 +90,9 @@ def asks_model(request: Request, quota: str | None = None) -> bool:
 def runs_model(request: Request, quota: str | None = None) -> bool:
     """Whether it seems to ask a model, and does not only have its prompt measured, which is free."""
     path = request.url.partition("?")[0].rstrip("/")
-    return asks_model(request, quota) and not any(path.endswith(each.counters) for each in known())
+    is_packed = any(name.lower() == "content-encoding" for name, _ in request.headers)  # Only its route can tell.
+    asks = asks_model(request, quota) or (is_packed and request.method == "POST" and is_model_route(request.url))
+    return asks and not any(path.endswith(each.counters) for each in known())
 
 
 def has_unseen_input(request: Request, quota: str | None) -> bool:
