@@ -93,7 +93,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | README: aiohttp total | Over 256 queued | fixed by an estimate, in-process test only | transport/test_scripts.py |
 | README: raw socket and lock; tool passes quota | 10-minute stall; excess | fixed; idle generator and C code open | script/test_slots.py |
 | README: local resume waits | Endless stream | fixed for GET (30 s), open for POST | transport/test_giving_up.py |
-| README: stream dies with node | | fixed for a gateway; open for a runner, as at 86da5a3f | The proof is in [who-sends-calls.md](who-sends-calls.md) |
+| README: stream dies with node | | open for a gateway; a fix was built and undone | [killed_gateway_parks_printed_stream](bugs/killed_gateway_parks_printed_stream.md) |
 | leads, clients | aiohttp accepts bytes after the end of an answer | within the brief | Repeated with three framings. Plain aiohttp raises only if they come in the same read as the answer. When they came 0.2 s later, it gave what the runtime gives. |
 | leads, clients | A WAL reader sees a command's later commit | fixed | [sqlite_redo_misses_other_programs](bugs/sqlite_redo_misses_other_programs.md) |
 | leads, clients | A reopened PostgreSQL cursor gives later rows | fixed | [redone_update_overwrites_later_commit](bugs/redone_update_overwrites_later_commit.md) |

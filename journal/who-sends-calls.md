@@ -92,9 +92,8 @@ I first suspected the warm interpreters, wrongly. What is left of a runner's los
 the frozen script still holds on the same machine, and the part of the call that had run, 2 s on average. So this design cannot reach 4 s with calls of 4 s.
 With runs this short, leaving a slow runner cost more than staying. That was not timed again.
 
-## Tried and undone: a stream stays with the gateway until its place has proved safe
-`48a6bf11` has this, and the next section says why it was undone.
-`e5b1c4a` resumed a printed stream after its runner's loss, and the design above parked it. So a runner sends a stream only from a line that has
+## A stream stays with the gateway until its place has proved safe
+The release resumed a printed stream after its runner's loss, and the design above parked it. Now a runner sends a stream only from a line that has
 gathered one without printing or acting (`runner/habits.py`), and keeps back what is printed during it. The price is that first streams and printed
 streams die with their gateway again, as in the release. The tables above are from before this change.
 
@@ -107,9 +106,8 @@ In one run of `faults_at_peak runner 90 12` on a shared machine, a lost runner's
 
 A server sends the rest of an answer down one connection, which ends on one machine. The providers' usual streams cannot be taken up on another, and a second
 request gives other words. So the loss of that machine parks a script that has used the start. A second runner as the sender would pass both tests, of the gateway's
-death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway was chosen for a time, since 2,000 runners
-may be lost at once. But that parked runs which 86da5a3f finished, and only the script's own runner parks none of those. So it is the runner again, unless `sends_calls = false`.
-A stream on a gateway that is only paused or cut off is not lost, and [its rest is now fetched](bugs/paused-gateway-cuts-printed-stream.md).
+death and of the runner's, and fail as often at a third. What can be chosen is the machine. 86da5a3f chose the runner. The gateway is chosen now, since the loss that
+has to be survived is that of 2,000 runners at once. A stream on a gateway that is only paused or cut off is not lost, and [its rest is now fetched](bugs/paused-gateway-cuts-printed-stream.md).
 
 `test_cut_short.py` has two tests whose scripts print the same stream. One kills every gateway, the other every runner, and both want the first answer's rest. The sender is chosen before the kill,
 so no rule passes both while a gateway or a runner holds the connection. These other ways were ruled out by reasoning:
@@ -121,7 +119,16 @@ so no rule passes both while a gateway or a runner holds the connection. These o
 | Ask again, and go on if the second answer begins as the first did | Providers put a new id in each answer, and a sampled one has other words, so it would nearly always park all the same. |
 | Hold connections in a process beside the node | It passes tests that kill processes, and still dies with its machine. |
 
+Both senders have now been built against today's tests. `b2e58f0f` gave streams back to the runners, and was undone.
+
+| The sender | Its gateway is killed | Its runner is killed | What else follows |
+|---|---|---|---|
+| The runner, as at 86da5a3f | Goes on | Parks | `lookahead chaos` has to accept that park. |
+| The gateway | Parks | Goes on | Some runs park that 86da5a3f finished. |
+
+The gateway stays. Runners are the machines that are expected to vanish, many at once, and a gateway that is only drained, paused or cut off loses no stream.
+
 ## Keeping output back lost it
 
 A model that tested the change cancelled a run while its runner kept printed words back, and they never reached `logs`. So that part was deleted (`f8035ae` has it).
-A test of the cancel was added.
+A stream that is printed at a line which had only gathered them now parks if its runner dies. Its two passing cases became expected failures, and a test of the cancel was added.

@@ -189,7 +189,7 @@ class Spoiler:
 
 BROKEN = {
     None: "nothing parked_by_a_gateway half_printed_stream parked_at_its_gateways_death "
-    "asked_again_by_a_gateway_that_was_cut_off half_line_superseded parked_in_its_runners_stream",
+    "asked_again_by_a_gateway_that_was_cut_off half_line_superseded",
     "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
     "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
     "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
@@ -199,7 +199,7 @@ BROKEN = {
     "quota": "over_quota refusal",
     "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault "
     "parked_at_another_gateways_death parked_as_a_clock_jumped parked_in_a_stream_at_another_runners_death "
-    "parked_at_a_commit_as_another_runner_died "
+    "parked_in_its_runners_stream parked_at_a_commit_as_another_runner_died "
     "parked_at_a_difference_under_unknown_faults",
 }
 

@@ -316,8 +316,8 @@ def test_a_cut_stream_that_has_been_used_is_not_asked_again(clustered, endless, 
     key = wait_until(lambda: list(Client(clustered.nodes.config).record(clustered.run).parts))[0]
     saved = len(Client(clustered.nodes.config).record(clustered.run).parts[key])
     wait_until(lambda: len(Client(clustered.nodes.config).record(clustered.run).parts[key]) > saved + 5)
-    clustered.crash()
-    clustered.resume()
+    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    clustered.nodes.start(gateways, wait=True)
     clustered.finish(PARKED)
     assert "streamed answer" in clustered.stderr
 

@@ -9,7 +9,7 @@ from lookahead import Client
 from lookahead.store.base import Kind
 
 PREAMBLE = """
-import os, sys, httpx
+import json, os, sys, httpx
 from concurrent.futures import ThreadPoolExecutor
 from lookahead import tool
 http = httpx.Client(
@@ -19,7 +19,9 @@ http = httpx.Client(
 @tool(prefetch=True, quota="model")
 def lines(prompt, stream):
     body = {"model": "sim", "messages": [{"role": "user", "content": prompt}], "stream": stream}
-    with http.stream("POST", "/v1/chat/completions", json=body) as response:
+    # Spelt so, the field is not seen, and the runner sends even the script's first stream.
+    content = json.dumps(body).replace('"stream"', '"\\\\u0073tream"')
+    with http.stream("POST", "/v1/chat/completions", content=content) as response:
         yield from filter(None, response.raise_for_status().iter_lines())
 """
 READER = """

@@ -1,11 +1,10 @@
-"""A node is lost while a script uses a stream, which its runner sends or, under `sends_calls = false`, a gateway."""
+"""A node is lost while a gateway sends a script's requests, since they may be streams that the script uses."""
 
 import signal
 import threading
 import time
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 
 import pytest
 from support.waiting import wait_until
@@ -28,7 +27,7 @@ for prompt in {prompts}:
         seen(word)
 """
 PRINT = "print(word, flush=True)"
-DIES = pytest.mark.xfail(raises=AssertionError, reason="the runner has sent it, so it dies with the runner")
+UNFORESEEN = pytest.mark.xfail(raises=AssertionError, reason="the runner has sent it, so it dies with the runner")
 
 
 class Model(BaseHTTPRequestHandler):
@@ -65,13 +64,6 @@ def model(clustered):
         server.shutdown()
 
 
-def let_gateways_send(cluster):
-    config, runners = Path(cluster.config), cluster.named("runner")
-    config.write_text(config.read_text().replace('role = "runner"', 'role = "runner"\nsends_calls = false'))
-    cluster.signal(runners, signal.SIGKILL)
-    cluster.start(runners, wait=True)
-
-
 def start(model, prompts, use):
     model.place.options = ["--sequential"]
     model.place.start(SCRIPT.format(url=f"http://127.0.0.1:{model.server_port}", prompts=prompts, use=use))
@@ -85,6 +77,11 @@ def finish_after_runners_death(model):
     return model.place.finish()
 
 
+def test_a_first_stream_that_is_printed_goes_on_at_the_gateway(model):
+    start(model, ["used"], PRINT)
+    assert finish_after_runners_death(model) == "used1.0\nused1.1\nused1.2\n"
+
+
 @pytest.mark.parametrize("prompts", [["used"], ["gathered", "used"]], ids=" ".join)
 def test_what_is_printed_is_saved_at_once_and_outlives_a_cancel(clustered, model, prompts):
     start(model, prompts, PRINT)
@@ -93,29 +90,27 @@ def test_what_is_printed_is_saved_at_once_and_outlives_a_cancel(clustered, model
     assert "used1.0\nused1.1\n" in clustered.cli("logs").stdout
 
 
-@pytest.mark.parametrize("prompts", [["used"], ["gathered", "used"]], ids=" ".join)
-def test_a_stream_that_is_printed_lives_through_its_gateways_death(clustered, model, prompts):
-    start(model, prompts, PRINT)
+@UNFORESEEN
+@pytest.mark.parametrize("use", [PRINT, f"{PRINT}, print(word, file=__import__('sys').stderr)"], ids=["out", "both"])
+def test_a_stream_that_is_printed_where_others_were_gathered_is_asked_again(model, use):
+    start(model, ["gathered", "used"], use)
+    assert finish_after_runners_death(model) == "used2.0\nused2.1\nused2.2\n"
+    assert "used1" not in model.place.stderr
+
+
+def test_such_a_stream_lives_through_its_gateways_death(clustered, model):
+    start(model, ["gathered", "used"], PRINT)
     clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
     model.goes_on.set()
     clustered.nodes.start(gateways, wait=True)
-    assert clustered.finish() == "used1.0\nused1.1\nused1.2\n" and model.heard == prompts
+    assert clustered.finish() == "used1.0\nused1.1\nused1.2\n"
 
 
-@DIES
-def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model):
-    start(model, ["used"], "notify(word)")
+@pytest.mark.parametrize("prompts", [["used"], pytest.param(["gathered", "used"], marks=UNFORESEEN)], ids=" ".join)
+def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts):
+    start(model, prompts, "notify(word)")
     finish_after_runners_death(model)
-    assert len(clustered.calls("notify")) == 3 and model.heard == ["used"]
-
-
-def test_a_stream_that_is_printed_and_acted_on_outlives_a_runner_that_sends_no_calls(own_cluster, clustered, model):
-    with own_cluster("--runners=1", "--gateways=1") as cluster:
-        let_gateways_send(cluster)
-        clustered.nodes, clustered.flags = cluster, ["--cluster", cluster.config]
-        start(model, ["gathered", "used"], f"{PRINT}, notify(word)")
-        assert finish_after_runners_death(model) == "used1.0\nused1.1\nused1.2\n"
-        assert len(clustered.calls("notify")) == 3 and model.heard == ["gathered", "used"]
+    assert len(clustered.calls("notify")) == 3 and model.heard == prompts
 
 
 def test_a_printed_stream_is_finished_by_a_gateway_that_was_only_paused(own_cluster, start_sim, scripts):
@@ -136,7 +131,6 @@ for line in lines():
     print(line, flush=True)
 """
     with own_cluster("--runners=1", "--gateways=2") as cluster:
-        let_gateways_send(cluster)
         (client := Client(cluster.config)).submit(scripts.write(source), run_id="reader", env=sim.env("reader"))
         wait_until(lambda: client.record("reader", [Kind.OUTPUT]).output[1])
         [owner] = wait_until(
@@ -167,7 +161,6 @@ for name in "needed", "guess":
     ask(name)
 """
     with own_cluster("--runners=1", "--gateways=1", "--quota=model=10") as cluster, HoldingServer() as server:
-        let_gateways_send(cluster)
         Client(cluster.config).submit(scripts.write(source), [server.url])
         assert server.awaits("hold/guess")
         cluster.signal(cluster.named("runner"), signal.SIGKILL)

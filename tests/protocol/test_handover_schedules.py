@@ -51,7 +51,7 @@ from lookahead.store.queue import Claim, Crashes
 from lookahead.store.record import part_row
 
 CALL = Call("ask", "model", "script.py:1")
-REQUEST = Request("POST", "http://server/", (), b"")
+REQUEST = Request("POST", "http://server/v1/chat/completions", (), b"")  # A runner may always send this.
 EFFECT = REQUEST._replace(url="http://tools/")
 STEPS = ["read"] * 5 + ["stream", "left", "effect", "own read", "own effect", "slot"]
 

@@ -9,6 +9,7 @@ from support.waiting import until
 
 from lookahead.core.messages import Arrived, Call, Need, Request
 from lookahead.core.orders import READ_ON, Came, Landed, Overran, Send, Steer
+from lookahead.dialects.streaming import place_of
 from lookahead.gateway.couriers import Courier
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.session import Session
@@ -92,7 +93,8 @@ async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(s
         session = Session(hub := Hub(store, {}), "run", 1, to_script.append)
         session.courier = Courier(line.name, lambda order: line.start(order, walled, Leeway(0)))
         await session.open(fresh=True)
-        session.receive(Need("key", Call("get", None, "script.py:1"), request))
+        call = Call("get", None, "script.py:1")
+        session.receive(Need("key", call, request, safe_places=(place_of(call, request),)))
         (await heard.get()).write(answer(1))
         await until(lambda: to_script)
     assert failures == [failure] and type(to_script[0]) is Arrived and to_script[0].part.head.status == 200
@@ -106,7 +108,8 @@ async def test_the_gateway_sends_a_request_that_its_server_forbids_the_runner(se
     session = Session(hub := Hub(store, {}), "run", 1, to_script.append)
     session.courier = Courier(line.name, lambda order: type(order) is Send and line.start(order, request, Leeway(0)))
     await session.open(fresh=True)
-    session.receive(Need("key", Call("get", None, "script.py:1"), request))
+    call = Call("get", None, "script.py:1")
+    session.receive(Need("key", call, request, safe_places=(place_of(call, request),)))
     (await heard.get()).write(answer(0).replace(b"200 OK", b"403 Forbidden"))
     await until(lambda: to_script or heard.qsize())
     assert not to_script

@@ -26,7 +26,7 @@ PROMISES = {
     "effects": "2. Side effects run in program order, once each",
     "saved": "3. A consumed result is never lost, changed or asked for again",
     "quota": "4. The server never sees more than its quota",
-    "recovery": "Every run ends, and parks only if its gateway was lost, or a runner during a commit or a stream",
+    "recovery": "Every run ends, and parks only if its gateway was lost, or a runner during a commit",
 }
 EFFECTS = ("write_file", "notify")
 _LOSSLESS, _FATAL = ("drain:", "skew:"), ("kill:", "unplug:")
@@ -162,7 +162,6 @@ def _parks(run: Run, runners: set[str], faults: list[Fault] | None) -> Iterator[
 def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
     """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit.
 
-    A stream is cut by the loss of the node that sent its request, which is mostly the run's runner.
     The server has to have heard from that very gateway at the run's last side effect or since, and the run must not
     have gone on to make side effects after the fault.
     """
@@ -172,10 +171,6 @@ def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
     if "a commit" in park.stderr and not runners.isdisjoint(fault.nodes):
         return True
     latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
-    lost_its_runner = "runner" in fault.roles and any(map(fault.hit_sender_of, latest))
-    parts_runners = fault.name.startswith("usurp:")  # From the gateways that take their runs, which start again.
-    if _STREAM_CUT in park.stderr and (lost_its_runner or parts_runners):
-        return True
     return "gateway" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
 
 

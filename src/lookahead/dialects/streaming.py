@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 
-from lookahead.core.messages import Request
+from lookahead.core.messages import Call, Request
 from lookahead.dialects import dialect_of, ollama
 
 _FIELD = re.compile(rb'"stream"\s*:\s*([^\s,}]+)')
@@ -22,3 +22,9 @@ def asks_for_stream(request: Request) -> bool | None:
     values = _FIELD.findall(request.body)
     streams_unasked = dialect in ollama.DIALECTS and action != "embed"
     return any(value not in _OFF for value in values) or (streams_unasked and b"false" not in values)
+
+
+def place_of(call: Call, request: Request) -> str:
+    """Name the calls that a script is expected to read alike: those from one line to one server, streamed or not."""
+    origin = "/".join(request.url.split("/", 3)[:3])
+    return f"{call.line} {call.tool} {request.method} {origin} {asks_for_stream(request)}"

@@ -102,6 +102,7 @@ class FlightSession(Protocol[F]):
     recorder: Recorder
     leftovers: Leftovers
     courier: Courier | None
+    safe_places: tuple[str, ...]
     bound_origins: set[str]
     detached: bool
     is_moving: bool
