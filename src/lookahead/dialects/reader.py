@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from enum import Enum
 from typing import Any
 
-from lookahead.core.messages import Head, Part
+from lookahead.core.messages import MAX_RESULT, Head, Part
 from lookahead.dialects import bedrock, dialect_of, known
 from lookahead.dialects.endings import Ending, is_complaint
 from lookahead.dialects.errors import Cause, cause_of
@@ -52,6 +52,7 @@ class Reader:
         self._is_unsuccessful = False
         self._type = ""
         self._decode: Callable[[bytes], bytes] | None = None
+        self._brotli: bytearray | None = None  # A body that can be decoded only once it is whole.
         self._events, self._stated = Events(is_document=False), Stated()
         self._frame = b""  # What has come of one of Bedrock's binary events.
         self._short: bytes | None = b""  # The body so far, unless it is too long to be a complaint.
@@ -106,7 +107,7 @@ class Reader:
         if not self._is_read:
             return
         try:
-            self._take(self._decode(part.data) if self._decode else part.data, part.last)
+            self._take(self._decoded(part), part.last)
         except Exception:  # Each decoder has errors of its own. The script's library will report a damaged body.
             self._is_read, self._is_unsuccessful = False, True
         if part.last and self._dialect and self._status == 200 and self._type:
@@ -123,7 +124,14 @@ class Reader:
                 self._stated.note({name: int(headers[name])})
         if self._is_read and (encoding := headers.get("content-encoding", "identity").lower()) != "identity":
             self._decode = decoder(encoding)
-            self._is_read = self._decode is not None
+            self._brotli = bytearray() if self._is_model and encoding == "br" and not self._decode else None
+            self._is_read = self._decode is not None or self._brotli is not None
+
+    def _decoded(self, part: Part) -> bytes:
+        if self._brotli is None:
+            return self._decode(part.data) if self._decode else part.data
+        self._brotli += part.data[: MAX_RESULT - len(self._brotli)]
+        return _whole_brotli(self._brotli) if part.last else b""
 
     def _take(self, data: bytes, last: bool) -> None:
         if self._type == bedrock.EVENT_STREAM:
@@ -173,8 +181,18 @@ def _is_failure(event: dict[str, Any]) -> bool:
     return bool(event.get("error")) or event.get("type") == "error" or any(failed(event) for failed in _FAILED)
 
 
+def _whole_brotli(body: bytearray) -> bytes:
+    """For a gateway. With `brotli` itself installed, the clients of scripts beside it would send other headers."""
+    import mmap
+
+    import cramjam
+
+    with mmap.mmap(-1, MAX_RESULT) as room:
+        return room[: cramjam.brotli.decompress_into(body, room)]
+
+
 def decoder(encoding: str) -> Callable[[bytes], bytes] | None:
-    """A client asks for Brotli or Zstandard only if it has the package. The `cluster` extra gives a gateway both."""
+    """A client asks for Brotli or Zstandard only if it has the package, which a gateway elsewhere may lack."""
     if encoding in ("gzip", "deflate"):
         inflater = zlib.decompressobj(zlib.MAX_WBITS | 32)  # This takes either header.
         return lambda data: inflater.decompress(data, _MOST_INFLATED)
@@ -182,21 +200,14 @@ def decoder(encoding: str) -> Callable[[bytes], bytes] | None:
 
     for name, make in _PACKAGES.get(encoding, {}).items():
         try:
-            return make(importlib.import_module(name))
+            return make(importlib.import_module(name))  # type: ignore[no-any-return, no-untyped-call]
         except ImportError:
             continue
     return None
 
 
-def _brotli(package: Any) -> Callable[[bytes], bytes]:
-    inflater = package.Decompressor()
-    if not hasattr(inflater, "can_accept_more_data"):  # A local script's package from before 1.2, which has no limit.
-        return inflater.process  # type: ignore[no-any-return]
-    return lambda data: inflater.process(data, output_buffer_limit=_MOST_INFLATED)
-
-
-_PACKAGES: dict[str, dict[str, Callable[[Any], Callable[[bytes], bytes]]]] = {
-    "br": dict.fromkeys(("brotli", "brotlicffi"), _brotli),
+_PACKAGES = {
+    "br": dict.fromkeys(("brotli", "brotlicffi"), lambda package: package.Decompressor().process),
     "zstd": {
         "compression.zstd": lambda package: package.ZstdDecompressor().decompress,
         "zstandard": lambda package: package.ZstdDecompressor().decompressobj().decompress,
