@@ -12,7 +12,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 25 | Log servers' lines and Datadog's metrics are repeated | fixed; open for exports after the last call | [log_lines_and_metrics_sent_again](bugs/log_lines_and_metrics_sent_again.md) |
 | cluster 25 | A server admits only gateways | fixed | [server_that_admits_only_gateways_refuses_runners](bugs/server_that_admits_only_gateways_refuses_runners.md) |
 | cluster 32, 33 | Runners' variables; a live reader gets both tries | open; standard error's first tries not tried | Reasons in [retry-proves-or-parks.md](retry-proves-or-parks.md) |
-| cluster 44 | A retry writes whole files again | fixed for a file that is gone (park); open for one that is there | [retry_delivers_taken_file_again](bugs/retry_delivers_taken_file_again.md). A row that is resumed by itself still leaves its local batch's quota. |
+| cluster 44 | A retry writes whole files again | fixed for a file that is gone (park); open for one that is there, where [a fix failed](retry-proves-or-parks.md#what-failed) | [retry_delivers_taken_file_again](bugs/retry_delivers_taken_file_again.md). A row that is resumed by itself still leaves its local batch's quota. |
 | cluster 47 | A repeated submit with no id | no fix is possible; stalled uploads not tried | [unanswered_submit_runs_twice](bugs/unanswered_submit_runs_twice.md) has the failed attempt |
 | script 4 | Consumed calls are asked again | open for a raw socket; the rest within the brief | [raw_read_made_again](bugs/raw_read_made_again.md). A finished tool's workers were not asked again, and an unfinished one's were. A quick function gave the same value |
 | script 10 | Both tries of a cut stream show on standard error | repeated; not changed | Each attempt wrote its own words there as they came, and standard output had only the second answer. Shown words cannot be taken back |
@@ -69,7 +69,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | cluster 53 | A team exhausts its runner | fixed for one script's processes and messages; open for cores, memory and disk | [one_script_exhausts_its_runner](bugs/one_script_exhausts_its_runner.md), [security-limits.md](security-limits.md) |
 | cluster 56 | A reader of the store forges a certificate | fixed | For new tokens: tests/cluster/test_team_leaks.py |
 | cluster 58 | Budgets miss workers' calls | fixed | tests/cluster/test_budget_waits.py |
-| cluster 58 | Budgets miss commands' calls | open | xfail there; journal/bugs/workers_calls_miss_budget.md |
+| cluster 58 | Budgets miss commands' calls | open | xfail there; the reasons are in [charging-once.md](charging-once.md#commands) |
 | cluster 60, 61 | Loosened checkers | fixed | [chaos_checks_were_loose](bugs/chaos_checks_were_loose.md) |
 | README | A psycopg pipeline, and LangGraph's `PostgresSaver`, park for good | fixed | [psycopg_pipeline_parks_for_good](bugs/psycopg_pipeline_parks_for_good.md) |
 | README | Parks after `cancel()`, or at a closed cursor's attributes | fixed (`cancel`); open (attributes) | tests/script/test_databases.py |

@@ -44,6 +44,7 @@ Scripts die with the driver. Otherwise a script would get `BrokenPipeError` from
 ## Files as people save them
 
 Of 112 variants of three samples, three ordinary forms were misread or refused: a space after each comma, a header in capitals, and Excel's `sep=` line. They are read now.
+Of 164 later variants of four files, two kinds are still run as rows: a row of units that holds only `-`, and a second row of names below a full first one, if the arguments name no column. Either could be data.
 Title rows and a second header row are refused by line. A row of totals, a row of units and spaces at a line's end are data, since nothing tells them from data.
 A `.json` file needs `--format`, because an array on one line would silently be one row.
 

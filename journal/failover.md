@@ -58,6 +58,9 @@ A script printing every 50 ms through a gateway, on loopback, with no restart of
 was 0.72 to 0.98 s with the primary killed, and 3.5 to 3.7 s with it frozen (three tries each). That is about one model
 call. The leaderless rival to PostgreSQL has not been built.
 
+One run once stalled for 30 s after the primary of an existing PostgreSQL had been frozen. Twelve more such freezes under four runs, half of them brief, did not repeat that:
+the longest gap was 5.6 s. Its cause is not known.
+
 ## On separate machines
 
 Under 40,000 scripts an hour, the primary's machine was cut off and lost power. The slowest save took 3.8 s, and no run was restarted for it.

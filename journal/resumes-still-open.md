@@ -7,7 +7,7 @@
 | A marker that is made outside any branch is seen | See [that bug](bugs/marker_skips_rest_of_branch.md). | It broke a script that counts its attempts. |
 | An earlier release's writes beside threads are not compared | That record has no sum of them, and standard output is gone. | Only a park of every such run would be safe, and those runs have to resume. |
 | A move loses a server's edit after the last checkpoint | See [that bug](bugs/move_loses_edit_that_a_lookup_reported.md). | The only copy is on the lost disk. |
-| A stall locks other programs out of a SQLite database | See [that bug](bugs/stall_locks_shared_sqlite_database.md). | Repeated by a test. No fix was tried. |
+| A stall locks other programs out of a SQLite database | See [that bug](bugs/stall_locks_shared_sqlite_database.md). | Ending the script to free its lock parked the run. Not kept. |
 
 These have had no attempt: what C code prints or learns from `stat`, a memory map's overwritten bytes, a pipe that C code reads after a child, a read that does not block,
 and the order of two handles' lines.

@@ -18,6 +18,8 @@ Items that 86da5a3f stored for unmarked model calls are read as side effects, so
 - Dropping the exemption for `logging` changed nothing at first, since the record also files a log's opening as a chore.
 - Parking at any new name beside an earlier file stopped four ordinary scripts, as one that skips the items whose output exists. A model that tested the change found that.
   Only a name that differs in its numbers counts now, so a name made of random words is still missed.
+- Parking before a retry replaces a whole file that the earlier run left stopped scripts that only rewrite their report, copies or numbered outputs: 8 of 31 tests of retries.
+  Nothing in a file tells whether another program acts on each write, so it is still written again.
 
 ## What stays
 

@@ -40,3 +40,9 @@ effects. The first try found that `cluster restart` waited for the old runners t
 
 A plain `pg_restore` works, and then every unfinished run resumes from a record that lacks what it did after the backup, and repeats those side effects. That is why restoring
 is a command, which parks them in the same transaction.
+
+## A rolling upgrade from 86da5a3f
+
+Two loads ran from clients of that release while every node was replaced in turn. In the first, of 214 runs with two teams and a budget, none was lost, repeated, parked or wrong, and
+[one bug](bugs/upgraded_gateway_refuses_http_api.md) showed. The second gave each old runner one second to stop. Of its 102 runs, one parked at a printed stream that died with its runner, and the
+rest were right. They still were after the replicas' disks had been emptied, and restored from that release's backup and the archive.

@@ -11,7 +11,7 @@ A restore took the newest chain on trust, and eight bugs followed. Now:
 
 Until its one transaction commits, a restore only adds files and objects. So one that is killed can simply be repeated.
 In 14 rounds of four restores, from right and wrong sources and most of them killed at random, one more and its advice got every run back each time. An earlier such load had found
-[one fault](bugs/restore_advises_oldest_replaced_store.md). One restore onto replicas that had only just been started exited with 1. Its message was not kept, and six more tries did not repeat that.
+[one fault](bugs/restore_advises_oldest_replaced_store.md). One restore onto replicas that had only just been started exited with 1. Its message was not kept, and six more tries did not repeat that. Nor did eight that began at random moments of the replicas' start: each succeeded, or refused with 2.
 
 | Option | Why not |
 |---|---|
