@@ -136,6 +136,28 @@ def test_a_snapshot_that_is_stuck_on_another_threads_lock_is_replaced(world, scr
     """)
 
 
+def test_an_open_in_a_pass_does_not_fail_because_its_snapshot_is_slow_to_allow_it(world, scripts):
+    """C code does not try again after a signal, whether it lists a folder or loads an extension."""
+    source = "import os\nCOUNT = sum(len(os.listdir(os.path.dirname(__file__))) for _ in range(6))"
+    library = scripts.write(source, "site-packages/lister.py").parent
+    world.run(f"""
+        from lookahead.process.threads import poll
+        from lookahead.shadow.processes import doorkeeper
+        sys.path.append({str(library)!r})
+
+        def slowly(thread, folder, address, look=doorkeeper._leads_to_stream):
+            memory = doorkeeper.posix.open(f"/proc/{{thread}}/mem", os.O_RDONLY)
+            if doorkeeper.posix.pread(memory, 4096, address).partition(b"\\0")[0] == {bytes(library)!r}:
+                poll().poll(600)
+            doorkeeper.posix.close(memory)
+            return look(thread, folder, address)
+
+        doorkeeper._leads_to_stream = slowly
+        ask("first")
+        import lister
+    """)
+
+
 def test_a_future_that_cannot_be_hashed_works(world):
     world.same("""
         from concurrent.futures import Future

@@ -137,7 +137,8 @@ async def test_the_runner_keeps_no_file_to_which_a_script_has_left_a_link(gatewa
 async def test_a_shadow_reaches_its_own_agent_and_another_script_does_not(gateway, sim, neighbour):
     asking = """
         import httpx, os, lookahead
-        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        model = lookahead.tool(prefetch=True, quota="model", reads=())  # No wait in an import holds its calls back.
+        ask = model(lambda n: httpx.post(f"{os.environ['URL']}/{n}", timeout=600))
         for n in range(3):
             ask(n)
     """
@@ -246,7 +247,8 @@ async def test_a_shadow_reaches_its_agent_and_the_script_ends_with_its_network(g
     gateway.opened = ""
     source = """
         import httpx, os, lookahead
-        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        model = lookahead.tool(prefetch=True, quota="model", reads=())  # No wait in an import holds its calls back.
+        ask = model(lambda n: httpx.post(f"{os.environ['URL']}/{n}", timeout=600))
         for n in range(3):
             ask(n)
     """

@@ -104,7 +104,8 @@ async def test_the_script_sends_a_side_effect_itself(gateway, host):
 async def test_no_guess_goes_to_the_gateways_loopback(gateway):
     source = """
         import httpx, lookahead
-        look = lookahead.tool(prefetch=True)(lambda url: httpx.get(url, timeout=600, trust_env=False))
+        model = lookahead.tool(prefetch=True, quota="model", reads=())  # No wait in an import holds its calls back.
+        look = model(lambda url: httpx.post(url, timeout=600, trust_env=False))
         for url in "http://a.test/", "http://localhost:1/", "http://b.test/":
             look(url)
     """

@@ -385,7 +385,8 @@ async def test_a_side_effect_in_flight_is_finished_and_handed_to_the_next_gatewa
 async def test_a_shadow_dies_with_its_runner(gateway, sim, kill):
     source = """
         import httpx, os, lookahead
-        ask = lookahead.tool(prefetch=True)(lambda n: httpx.get(f"{os.environ['URL']}/{n}", timeout=600))
+        model = lookahead.tool(prefetch=True, quota="model", reads=())  # No wait in an import holds its calls back.
+        ask = model(lambda n: httpx.post(f"{os.environ['URL']}/{n}", timeout=600))
         for n in range(3):
             ask(n)
     """

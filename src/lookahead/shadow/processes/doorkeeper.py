@@ -67,6 +67,13 @@ class Doorkeeper:
             if link in ready:
                 return
 
+    def has_question(self) -> bool:
+        """Whether an open is waiting for its answer."""
+        poller = poll()
+        for listener in self._listeners:
+            poller.register(listener, POLLIN)
+        return any(events & POLLIN for _, events in poller.poll(0))
+
     def _answer(self, listener: int) -> None:
         with contextlib.suppress(OSError):  # The thread that asked may have been interrupted or killed.
             number, thread, call, first, second, *_ = _QUESTION.unpack(

@@ -9,6 +9,7 @@ import _socket
 import contextlib
 import importlib
 import os
+import signal
 import struct
 import sys
 from _thread import get_ident
@@ -63,6 +64,7 @@ class Nursery:
             os.close(file)
             for role, own in ("passes", link), ("jobs", job_link):
                 send(own, Joined(role, snapshots_cpu + cpu_time(), 0.0, os.getppid()))
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)  # A nudge may come before its pass has begun.
             if not sandbox.fork():
                 with last_words(link):
                     self._own_end.close()
