@@ -255,7 +255,7 @@ def test_streams_that_threads_were_only_gathering_are_asked_again(place, server,
     assert len(place.calls()) == 1 and place.cli("verify").code == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the rest of the stream dies with the gateway's connection")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of the stream dies with its gateway")
 def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clustered, server):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True), seen(word)"))
     wait_until(lambda: len(clustered.seen()) == 2)

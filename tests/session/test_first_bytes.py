@@ -86,7 +86,7 @@ def test_any_longer_wait_for_a_first_byte_is_kept_off_the_scripts_timers(monkeyp
     assert all(0 <= waited - excused < 0.07 for waited, excused in waits), waits
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a guess is held for a moment, and no clock can be")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guess is held for a moment, and no clock can be")
 def test_a_script_that_reads_the_clock_sees_no_longer_wait_for_a_first_byte(monkeypatch):
     monkeypatch.setitem(globals(), "FIRST_BYTE", 0.01)
     test_a_streamed_guess_is_not_kept_from_the_script(refuses=False)

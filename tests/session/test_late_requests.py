@@ -69,7 +69,7 @@ def test_a_rate_counts_a_request_from_when_it_is_written(sender):
     assert all(60 < later - earlier < 61.5 for earlier, later in zip(times, times[RATE:], strict=False))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no node sees when a tool writes to its own socket")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node sees when a tool writes to its own socket")
 def test_a_rate_counts_a_paused_scripts_own_request_from_when_it_is_written():
     async def scenario():
         fleet, times = Fleet(Provider(), limit=Limit(requests=1)), []

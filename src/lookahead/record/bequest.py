@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import os
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -119,6 +119,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
         facts.PROBE_APART.entry(any(earlier.inputs[facts.PROBE_APART])),
         *map(facts.RETRY_VARIABLES.entry, earlier.variables()),
+        *(facts.RETRY_LOGGED.entry((*record, count)) for record, count in earlier.logged().items()),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
     rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]
@@ -189,6 +190,13 @@ class _Earlier:
         """The environments of its commands, as `children.environment` notes them, if their steps do not say."""
         is_noted = any(self.inputs.get(facts.CONTEXT.of(number)) for number in self.steps)
         return self.inputs[facts.RETRY_VARIABLES] + [table[1] for table in self._events[0] if not is_noted]
+
+    def logged(self) -> Counter[tuple[str, str]]:
+        """The log records that it, or a run before it, has sent. A retry notes those that it leaves out too."""
+        own = Counter((source, "".join(text)) for source, _, *text in self.inputs[facts.LOG_REQUEST])
+        for source, text, count in self.inputs[facts.RETRY_LOGGED]:
+            own[source, text] = max(own[source, text], count)
+        return own
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""

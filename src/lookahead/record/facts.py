@@ -63,7 +63,9 @@ TARGET = Family("target ")  # Of a step: the name of its target, where that is n
 ACCEPTED = Fact("accepted")  # The line at which the script accepted a connection.
 SENT_NATIVELY = Fact("native")  # The line at which C code sent something.
 KEPT_CONNECTION = Fact("kept")  # The line at which a tool left a connection open.
-LOG_REQUEST = Fact("log request")  # The source and the moment of a log record that a handler has sent.
+# The source and the moment of a log record that a handler has sent, and a digest of its text unless that is unknown.
+LOG_REQUEST = Fact("log request")
+STREAM_ENDS = Family("stream ends ")  # Of a Redis call that waits: its streams' last ids, or () if unknown.
 DATABASE_BACKEND = Fact("database backend")  # A database session's id on its server, the client's port, and the time.
 SERVER_FILES = Family("files ")  # Of a step: a digest of the files that its statement names.
 ROW_VERSIONS = Family("row versions ")  # Of a step: the fields of a `row_versions.Mark`.
@@ -118,6 +120,7 @@ UNPROVED = Family("unproved ")  # Of a file: True, if an operator has let replay
 RETRY_HEADING = Fact("retry heading")  # The fields of a `Heading`.
 RETRY_ITEM = Fact("retry item")  # The fields of an `Item`.
 RETRY_CHOICE = Fact("retry choice")  # The fields of a `Choice`.
+RETRY_LOGGED = Fact("retry logged")  # The source and the text of log records that earlier runs sent, and how many.
 RETRY_VARIABLES = Fact("retry variables")  # Digests of those that a command had, in a run that noted no context.
 CONTEXT = Family("context ")  # Of a step: a digest of what its own leaves out, such as its account or its variables.
 

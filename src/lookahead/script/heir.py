@@ -92,6 +92,20 @@ class Heir:
         """Whether the retry has made more steps than they did, and has come to all their side effects."""
         return self._steps.count > self._heading.steps and not self._owed
 
+    def repeats_log(self, server: str, is_equal: bool) -> bool:
+        """Tell whether to leave out a log record, when an earlier run has sent one from the same place. It may park."""
+        if is_equal and self._agrees and not self._seen:
+            return True
+        if self._heading.may_repeat or self.is_past_earlier_runs:
+            return False
+        if (key := f"effect.log.{digest(server.encode())[:16]}") not in self._steps.settled:
+            reason = (
+                f"this retry is about to send a log record to {server}, and run {self._heading.earlier} has sent one "
+                f"that may be the same. Settled as done, as many such records are left out as that run sent. {_ALL}."
+            )
+            self._steps.park(reason, origin.line(), key)
+        return self._steps.settled.is_done(key)
+
     def call_id(self, number: int) -> str | None:
         """The id that the earlier run gave this call of a side-effect tool."""
         choice = self._choices.get((number, CALL))
