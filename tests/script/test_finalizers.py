@@ -13,6 +13,7 @@ class Late(Exception):
 
 def late(*_):
     print("handled")
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
     raise Late
 
 signal.signal(signal.SIGALRM, late)
@@ -57,6 +58,13 @@ def test_a_signal_that_comes_as_an_object_is_freed_is_not_lost(attempts, things,
     attempts.write(DROPS.format(things=things, signal=signal))
     outcome = attempts.run()
     assert (outcome.stdout, outcome.stderr, outcome.code) == (printed, "", 0)
+
+
+def test_an_event_loop_hears_of_it_once(attempts):
+    head = "import asyncio\nloop = asyncio.new_event_loop()\nloop.add_signal_handler(signal.SIGUSR1, print, 'heard')\n"
+    tail = "for _ in range(3):\n    loop.run_until_complete(asyncio.sleep(0))"
+    attempts.write(head + DROPS.format(things=THINGS[0], signal="SIGUSR1") + tail)
+    assert attempts.finish().count("heard") == 1
 
 
 def test_the_scripts_own_finalizer_drops_it_as_under_python(attempts):

@@ -1,4 +1,4 @@
-"""Python drops an exception that leaves a finalizer, so one from a signal's handler has to wait until that is over.
+"""Python drops an exception that leaves a finalizer, so a signal's handler has to wait until that is over.
 
 A finalizer here is whatever runs as an object is freed: a `__del__`, a weak reference's callback, or the clean-up of a
 generator. Those of the script and its packages are left as they are under Python.
@@ -10,6 +10,7 @@ import sys
 from _thread import interrupt_main
 from _weakref import ref
 from functools import cache, partial
+from time import monotonic
 
 from lookahead.process import origin
 
@@ -19,10 +20,23 @@ if TYPE_CHECKING:
 
 _OURS = "lookahead", "weakref", "_weakrefset"  # The last two have the callbacks of our weak containers.
 _CLOSES_FILE = "_close_raw"  # A file's finalizer is in C, and calls this.
+_LONGEST = 5.0  # Seconds, after which a further signal may break a finalizer that waits.
+_since: dict[int, float] = {}  # By signal that has been put off.
 
 
-def is_in_one(handled: BaseException | None) -> bool:
-    """Whether the caller has interrupted one of the runtime's finalizers. `handled` is what was being handled then."""
+def put_off(number: int) -> type | None:
+    """In one of the runtime's finalizers, return a class. The calling handler must then only return an instance of it.
+
+    Python drops that, which marks the signal as due again with no bytecode in between. So the handler is next called
+    at the next place where Python looks for signals.
+    """
+    if _is_in_one(sys.exception()) and monotonic() < _since.setdefault(number, monotonic()) + _LONGEST:
+        return _repeater(number)
+    _since.pop(number, None)
+    return None
+
+
+def _is_in_one(handled: BaseException | None) -> bool:
     frame: FrameType | None = sys._getframe(1)
     while frame and not origin.is_users(frame.f_code.co_filename):
         if str(frame.f_globals.get("__name__")).partition(".")[0] in _OURS and _finalizes(frame, handled):
@@ -44,14 +58,6 @@ def _finalizes(frame: FrameType, handled: BaseException | None) -> bool:
         return ref.__call__(first) is None  # type: ignore[arg-type]
     destructor = next((vars(kind)["__del__"] for kind in type(first).__mro__ if "__del__" in vars(kind)), None)
     return getattr(destructor, "__code__", None) is code
-
-
-def repeat(number: int) -> object:
-    """If a signal's handler returns this, Python calls it again at the next place where it looks for signals.
-
-    Python drops the value once the handler has returned, and that marks the signal as due with no bytecode in between.
-    """
-    return _repeater(number)()
 
 
 @cache

@@ -68,9 +68,9 @@ class Arrivals:
     def _set_for_script(self, fd: int, **options: Any) -> int:
         is_ours = fd == _NONE and posix.getpid() == self._pid
         old: int = self._set(self._writer, warn_on_full_buffer=False) if is_ours else self._set(fd, **options)
-        self._is_set = is_ours
+        self.is_set = is_ours
         return _NONE if old == self._writer else old
 
     def _leave(self) -> None:
-        if self._is_set:
+        if self.is_set:
             self._set_for_script(_NONE)

@@ -4,8 +4,7 @@ That is one which asks a process to end, or any whose handler ends the script. O
 can give them again.
 
 An exception from a handler must not come between a change and its note. So a signal that finds the runtime at work on a
-file is handled as that work ends, as if it had come a moment later. Nor must it be lost in one of the runtime's
-`finalizers`, so it is held until that has returned.
+file is handled as that work ends, as if it had come a moment later. So is one that finds it in a finalizer.
 """
 
 from __future__ import annotations
@@ -15,9 +14,8 @@ import posix
 import stat
 import sys
 from contextlib import suppress
-from time import monotonic
 
-from lookahead.core.marks import hide_runtime_frames, set_fields
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import finalizers, origin, proc
 from lookahead.script.files import raw
 from lookahead.script.files.arrivals import Arrivals
@@ -35,7 +33,6 @@ _ASKED_BY_WAITS = "timed out", "first to end", "has left its input"
 # An exception as one of these returns may be lost, or leave a block half entered.
 _UNSAFE_ENDS = "_close_raw", "__enter__", "__exit__"
 _UNCOUNTED = _signal.SIGCHLD, _signal.SIGURG, _signal.SIGWINCH, _signal.SIGPROF, _signal.SIGVTALRM
-_LONGEST_HOLD = 5.0  # Seconds, after which a further signal may break a finalizer that waits.
 heard: dict[int, int] = {}
 """By signal: how often a handler of the script's has taken it and returned."""
 _raised: set[tuple[int, type]] = set()  # By a stop's handler. The exception itself would keep frames alive.
@@ -49,10 +46,8 @@ def is_stop(error: object) -> bool:
 class _Handler:
     """The script is never shown one of these. `func` is its own handler."""
 
-    def __init__(self, func: Any, tell: Callable[[bool, bool], None]) -> None:
-        self.func, self._tell = func, tell
-        self._held: list[BaseException] = []  # What `func` has raised inside a finalizer.
-        self._held_at = 0.0
+    def __init__(self, func: Any, tell: Callable[[bool, bool], None], arrivals: Arrivals) -> None:
+        self.func, self._tell, self._arrivals = func, tell, arrivals
 
     def __call__(self, number: int, frame: FrameType | None) -> object:
         if asks_to_end := number in _STOPS:
@@ -61,20 +56,15 @@ class _Handler:
                 return None
             if getattr(sys.getprofile(), "__module__", "") == __name__:  # A second signal does not wait.
                 sys.setprofile(None)
-            if not self._held:
-                self._tell(False, _would_kill_children(number))
-        handled, was_held = sys.exception(), bool(self._held)
+        # A script that reads signals from its own descriptor would hear this one twice.
+        may_repeat = self._arrivals.is_set or self.func is _signal.default_int_handler
+        if may_repeat and (repeater := finalizers.put_off(number)):
+            return repeater()
+        if asks_to_end:
+            self._tell(False, _would_kill_children(number))
         try:
-            if was_held:
-                raise self._held.pop()
             self.func(number, frame)
         except BaseException as error:
-            self._held_at = self._held_at if was_held else monotonic()
-            if finalizers.is_in_one(handled) and monotonic() < self._held_at + _LONGEST_HOLD:
-                if error.__context__ is handled:  # It may be the finalizer's own.
-                    set_fields(error, __context__=None)
-                self._held.append(error)
-                return finalizers.repeat(number)
             if asks_to_end or is_stop(error):
                 _raised.add((id(error), type(error)))
                 self._tell(True, False)
@@ -133,7 +123,7 @@ def install(hear: Callable[[bool, bool], None]) -> Callable[[], bool]:
     @wrap(_signal, "signal")
     def _(plain: Any, number: Any, handler: Any, /) -> Any:
         is_followed = callable(handler) and number not in _UNCOUNTED
-        return _own(plain(number, _Handler(handler, tell) if is_followed else handler))
+        return _own(plain(number, _Handler(handler, tell, arrivals) if is_followed else handler))
 
     @wrap(_signal, "getsignal")
     def _(plain: Any, number: Any, /) -> Any:
