@@ -158,6 +158,7 @@ class Executed(NamedTuple):
     more_changes: int = 0  # What it added to `total_changes` besides its `rowcount`.
     connections_row: int | None = None  # The connection's last row id, after a write whose cursor does not show that.
     private_rows: Any = b""  # A digest of the connection's temporary tables, if running it again would prove nothing.
+    is_partial: bool = False  # It has failed, but had committed a part of its work.
 
 
 def executed(value: Sequence[Any]) -> Executed:

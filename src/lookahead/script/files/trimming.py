@@ -4,7 +4,8 @@
 * A *marker*: a small file that a script leaves just before it kills itself, so as not to do that in its next attempt
   too. If replay were told again that the file is missing, it would. Where the marker's branch has a way past the kill,
   it counts only once a replay has come to that kill too.
-* A change that failed, if the script died of that. It has changed nothing, and its cause can be put right too.
+* A change that failed and left nothing, if the script died of that. Its cause can be put right too. Nor is a rollback
+  on the way out an act.
 * The clean-up after Ctrl-C, SIGTERM or a fatal exception: see `cleanups`.
 """
 
@@ -155,17 +156,27 @@ class Trimmer:
 
 
 def _without_failure(saved: list[Note]) -> list[Note]:
-    """The changes that failed last, if nothing has followed but the script's death."""
+    """The changes that failed or were rolled back last, if nothing has followed but the script's death."""
     if notes.STOPPED(False) not in saved:
         return saved
     failed, end = set(), len(saved)
     for at in reversed(range(len(saved))):
-        if (note := saved[at]).kind == notes.MADE and (note.errno or (note.key[OPERATION] == "sql" and note.value[-1])):
+        if (note := saved[at]).kind == notes.MADE and _has_left_nothing(note):
             failed.add(note.key)
+        elif note.kind == notes.ENDED:
+            if note.is_committed or (saved[at - 1].kind == notes.MADE and not _has_left_nothing(saved[at - 1])):
+                break
         elif note.kind in _ACTS and not (note.kind == notes.BEGUN and note.key in failed):
             break
         end = at
-    return saved[:end] + [note for note in saved[end:] if note.kind not in (notes.BEGUN, notes.MADE)]
+    return saved[:end] + [note for note in saved[end:] if note.kind not in (notes.BEGUN, notes.MADE, notes.ENDED)]
+
+
+def _has_left_nothing(change: Note) -> bool:
+    if change.errno or change.key[OPERATION] != "sql":
+        return bool(change.errno)
+    done = notes.executed(change.value)
+    return bool(done.error) and not (done.is_partial or (done.number and done.more_changes))
 
 
 def _without_last_exits(saved: list[Note]) -> list[Note]:
