@@ -40,16 +40,59 @@ def test_an_open_file_may_be_replaced_before_popen_has_returned(attempts):
     assert attempts.finish() == "data\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
-def test_a_change_by_name_is_kept_beside_a_thread(attempts):
-    attempts.write(f"""
-        import subprocess, tempfile, threading
-        threading.Thread(target=threading.Event().wait, daemon=True).start()
-        file = tempfile.NamedTemporaryFile(dir=".")
-        {WRITERS["popen"]}
-        tool(note)(1), crash()
-        print(file.read())
+BESIDE_A_THREAD = """
+import io, subprocess, tempfile, threading
+from concurrent.futures import ThreadPoolExecutor
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+in_a_job = lambda work: ThreadPoolExecutor().submit(work).result()
+def opened():
+    global file
+    file = tempfile.NamedTemporaryFile(dir={folder!r})
+    file.write({before}), file.flush()
+def filled():
+    {writer}
+    tool(note)(1), crash()
+def read():
+    print(file.seek(0, 2), file.seek(0), file.read(), open(file.name).read().split()), tool(note)(2), crash(2)
+"""
+ORDERS = {
+    "main thread": "opened(), filled(), read()",
+    "a job": "in_a_job(lambda: (opened(), filled(), read()))",
+    "both": "opened(), in_a_job(filled), read()",
+}
+READ = "9 0 b'new data\\n' ['new', 'data']\n"
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize(("folder", "before"), [(".", b""), (None, b"old")])
+@pytest.mark.parametrize(
+    "writer", [WRITERS["popen"], "os.system(f'echo new data > {file.name}')"], ids=["popen", "run"]
+)
+def test_a_change_by_name_is_kept_beside_a_thread(attempts, writer, folder, before, order):
+    attempts.write(BESIDE_A_THREAD.format(writer=writer, folder=folder, before=before) + ORDERS[order])
+    attempts.crash(), attempts.crash(2)
+    assert attempts.finish() == attempts.finish() == READ
+
+
+def test_each_change_by_name_is_shown_in_its_turn_among_the_scripts_own(attempts):
+    source = """
+opened()
+for n in range(3):
+    subprocess.Popen(f"printf {n} >> {file.name}", shell=True).wait(), tool(note)(n), crash(n)
+    file.seek(0, 2), file.write(b"-"), file.flush()
+print(file.seek(0), file.read())
+"""
+    attempts.write(BESIDE_A_THREAD.format(writer="", folder=".", before=b"") + source)
+    attempts.crash(1), attempts.crash(2)
+    assert attempts.finish() == "0 b'0-1-2-'\n"
+
+
+def test_a_file_that_the_collector_closes_gets_what_was_in_its_buffer(attempts):
+    attempts.write("""
+        import gc
+        cycle = [file := open("out", "w+b")]
+        cycle.append(cycle), file.write(b"abc"), file.seek(0), file.read(1), file.write(b"X")
+        del file, cycle
+        gc.collect(), print(open("out").read())
     """)
-    attempts.crash()
-    outcome = attempts.run()
-    assert outcome.code == 75 or outcome.stdout == "b'new data\\n'\n"
+    assert attempts.finish() == attempts.scripts.plain(attempts.path, **attempts.how()).stdout

@@ -106,10 +106,24 @@ tool(prefetch=True)(lambda: (os.getpid(), say("a"), stop(), say("b")) and 0)(), 
     assert sorted(lines_after_resume(attempts)) == [*"aabb"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each handle's new lines are added in one piece")
-def test_the_lines_of_two_handles_keep_their_order(attempts):
-    stopped(attempts, TWO_HANDLES, "SIGKILL")
+@pytest.mark.parametrize("thread", ["beside_a_thread(), ", ""])
+def test_the_lines_of_two_handles_keep_their_order(attempts, thread):
+    stopped(attempts, TWO_HANDLES.replace("beside_a_thread(), ", thread), "SIGKILL")
     assert lines_after_resume(attempts) == [*"aabbccdd"]
+
+
+@pytest.mark.parametrize("by", ["SIGKILL", "SIGINT"])
+@pytest.mark.parametrize("thread", ["beside_a_thread()", ""])
+def test_so_do_those_of_a_log_and_a_plain_file(attempts, thread, by):
+    source = f"""
+{LOGS["a handler"]}
+{LOGS["a plain file"]}
+{thread}
+both = lambda text: (log.warning(text), say(text.upper()))
+both("a"), tool(note)(1), both("b"), stop(), both("c"), both("d"), tool(note)(2), both("e")
+"""
+    stopped(attempts, source, by)
+    assert lines_after_resume(attempts) == [*"aAbBcCdDeE"]
 
 
 MARKS = """

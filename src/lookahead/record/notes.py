@@ -52,6 +52,8 @@ CHORE = _kind(33, "key")  # The change was a library's as it was imported, which
 # Open files.
 CLOSED = _kind(4, "handle path inode size time *checksums")  # A file that was written is complete. See `SOLE` too.
 MARK = _kind(5, "key updates")  # The fields of an `Update` for each open file that has changed.
+# Beside threads, something else has changed its file to this version, after so many of the script's uses of it.
+CHANGED = _kind(54, "handle uses version")
 RESUMED = _kind(23, handle=None)  # The attempt goes on with a file that an earlier one had opened, and may have closed.
 LINKED = _kind(47, "handle path")  # The path by which it was opened has led to this one.
 OTHERS = _kind(36, "path inode start end number")  # Others have appended these bytes while the run was down.

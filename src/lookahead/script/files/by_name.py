@@ -1,7 +1,8 @@
 """A file that the script has open to read and write, and that a process or C code changes by its name meanwhile.
 
 Replay's scratch file has only the script's own writes. So after such a change each read's bytes are noted, until the
-next mark notes the whole file.
+next mark notes the whole file. Beside threads there are no marks. There any thread's next step notes the file, with
+the number of the script's uses of it so far, and replay shows that version before the next use.
 """
 
 from __future__ import annotations
@@ -33,8 +34,26 @@ class Watch:
         self._fd = FileIO.fileno(file)
         handle.own_stamp = self._stamp()
         for name in "write", "truncate":
-            setattr(file, name, partial(self._change, name, vars(file).get(name)))
-        file.readinto, file.readall = self._readinto, self._readall
+            setattr(file, name, partial(self._use, self._change, name, vars(file).get(name)))
+        for name, method in ("readinto", self._readinto), ("readall", self._readall), ("seek", self._seek):
+            setattr(file, name, partial(self._use, method))
+
+    def _use(self, method: Callable[..., Any], /, *args: Any) -> Any:
+        handle, operations = self._handle, self._operations
+        handle.is_in_use = True
+        try:
+            if handle.uses in operations.earlier.edits.get(handle.number, ()) and self._is_on():
+                with operations.recorder.lock, operations.recorder.quiet:
+                    operations.handles.pass_edit(handle)
+            handle.uses += 1
+            return method(*args)
+        finally:
+            handle.is_in_use = False
+
+    def _seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        """The collector clears weak references before a buffer's last flush."""
+        file = self._file()
+        return posix.lseek(self._fd, offset, whence) if file is None else FileIO.seek(file, offset, whence)
 
     def _stamp(self) -> tuple[int, ...]:
         return raw.stamp(raw.status(self._fd))
