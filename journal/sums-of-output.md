@@ -50,7 +50,7 @@ that use threads or tasks, 23 resume right locally and 4 park, none of them for 
 
 - Workers that share out a list may swap jobs on replay. Inside a tool, the account belongs to the call's recorded thread.
 - A file that is named after the process id, or that a thread opened after a signal, need not be opened again. Its sums are due only if it is.
-- A script that spins on a variable for a thread which replay holds back keeps the order waiting for ten minutes, since it counts as computing. That is older than this change, and remains.
+- A script that spins on a variable for a thread which replay holds back keeps the order waiting for ten minutes, since it counts as computing. That is older than this change, and remains [unless the awaited thread has ended](bugs/spin_for_ended_thread_stalls_resume.md).
 
 ## Standard error on a cluster
 

@@ -70,11 +70,7 @@ work(), tool(note)(1), crash(), os.write(2, b"%d" % len(sleeps))
     assert int(attempts.run().stderr) < 20
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="a spin counts as computing, unless it gets under a quarter of a core"
-)
-def test_a_spin_does_not_keep_replay_waiting_for_a_thread_that_never_comes(attempts):
-    source = """
+SPINS = """
 import resource
 resource.setrlimit(resource.RLIMIT_CPU, (12, 12))
 look, done = tool(prefetch=True)(lambda: time.sleep(0.1)), []
@@ -83,10 +79,27 @@ def first():
 def second():
     done.append(tool(note)(1))
 for work in first, second:
-    (thread := threading.Thread(target=work)).start()
-    while thread.is_alive() if work is first else not done:
+    {}
         pass
 crash()
 """
-    crashed(attempts, source)
+THREAD = (
+    "(thread := threading.Thread(target=work)).start()\n    while thread.is_alive() if work is first else not done:"
+)
+ALIVE = (
+    "threading.Thread(target=lambda: (work(), ended.set(), threading.Event().wait()), daemon=True).start()\n"
+    "    ended.wait()\n    while work is second and not done:"
+)
+
+
+def test_a_spin_does_not_keep_replay_waiting_for_a_thread_that_has_ended(attempts):
+    crashed(attempts, SPINS.format(THREAD))
+    assert attempts.run().code in (0, 75)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="a spin counts as computing, unless it gets under a quarter of a core"
+)
+def test_nor_for_one_that_lives_on_and_never_comes(attempts):
+    crashed(attempts, "ended = threading.Event()" + SPINS.format(ALIVE))
     assert attempts.run().code in (0, 75)

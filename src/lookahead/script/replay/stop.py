@@ -14,6 +14,8 @@ If the script goes on with its work, the signal was no stop, and these are taken
 
 from __future__ import annotations
 
+import sys
+
 from lookahead.process.errors import chain, handled_by
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record import facts
@@ -52,6 +54,7 @@ class Stop:
         self._doubt_if_fatal: dict[Error, Step] = {}
         self._fatal: list[Error] = []
         self._broken_off = BrokenOff(journal)
+        self._dropped: tuple[int, list[object]] = 0, []  # The main thread's count of steps, and what it gave up then.
 
     def hear(self, has_raised: bool, last_step: int, kills_commands: bool) -> None:
         """Called from a signal's handler, which may have interrupted anything. So it notes nothing itself.
@@ -130,6 +133,18 @@ class Stop:
             with self._journal.lock:
                 self._broken_off.after_step(step, self._count())
 
+    def gives_up(self, subject: object) -> None:
+        """The same, where the script has cancelled a job or signalled a process, as a clean-up does.
+
+        So does a loop's iterator that an exception drops, though that exception is not yet being handled.
+        """
+        self.may_have_ended(subject)
+        is_dropped = isinstance(sys.exception(), GeneratorExit) and get_ident() == self._position.main_thread
+        if is_dropped and self.can_be_resumed:
+            steps = self._position.strands.of_thread().steps
+            self._dropped = self._dropped if self._dropped[0] == steps else (steps, [])
+            self._dropped[1].append(subject)
+
     def loses_source(self, subject: object) -> None:
         """The same, for an input whose writer has gone. The signal may have killed that, however long ago it came."""
         if self.can_be_resumed and self._position.has_had_signal:
@@ -144,6 +159,8 @@ class Stop:
         """The script and its threads have ended. One that has succeeded has no resume, so all its outcomes stand."""
         with self._journal.lock:
             self._broken_off.finish(code, self._fatal, self._count())
+            if code and self._fatal and self._dropped[0] == self._position.strands.of_thread().steps:
+                self._broken_off.note(self._dropped[1], True)
         for number in () if code else self._ever_cut:
             self._journal.add(facts.CUT_SHORT.entry((number, False)))
         for error in self._fatal:

@@ -44,6 +44,7 @@ class Order:
         self._due = {wait: strand for wait, (_, strand) in past.wakes.items()} if past.has_threads else {}
         self._queue = deque(self._due)
         self._left = Counter(self._due.values())  # By strand.
+        strands.awaited = dict.fromkeys(self._left)
         self._own: dict[int, deque[object]] = {}  # By strand: its waits in order, and some that it has passed.
         for wait, name in self._due.items():
             self._own.setdefault(name, deque()).append(wait)
@@ -270,7 +271,8 @@ class Order:
                 if head is not last or (self.is_on_its_way() and not diverted):
                     last, since, idle_since, worked = head, now, now, cpu
                 elif now > idle_since + (_LONGEST_LOCK if self._may_get_lock(head) else self._patience):
-                    if cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK:
+                    is_at_work = cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK
+                    if is_at_work and not self._strands.has_ended(self._due.get(head)):
                         idle_since, worked = now, cpu
                     else:
                         if diverted:
