@@ -62,12 +62,22 @@ print(alive(), open("out").read())
     assert attempts.finish(env=env) == attempts.scripts.plain(attempts.path, **attempts.how(env)).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that text is in the account of the tool's call")
-def test_other_text_in_a_buffer_parks_if_a_tool_that_replay_skips_starts_the_thread(attempts, env):  # noqa: F811
-    tools = SKIPPED.format("side_by_side(int)").rpartition('say("before")')[0]
+@pytest.mark.parametrize("body", ["side_by_side(int)", "print('in'), side_by_side(lambda: print('a', flush=True))"])
+def test_other_text_in_a_buffer_parks_if_a_tool_that_replay_skips_starts_the_thread(attempts, env, body):  # noqa: F811
+    tools = SKIPPED.format(body).rpartition('say("before")')[0]
     attempts.write(f"{PRELUDE}{tools}print(os.environ['TEXT']), send(), sys.stdout.flush(){END}")
-    crash(attempts, env | {"PYTHONUNBUFFERED": "", "TEXT": "one"})
-    assert attempts.run(env=env | {"PYTHONUNBUFFERED": "", "TEXT": "two"}).code == 75
+    crash(attempts, env := env | {"PYTHONUNBUFFERED": "", "TEXT": "one"})
+    assert attempts.run(env=env | {"TEXT": "two"}).code == 75
+    assert attempts.finish(env=env) == attempts.finish(env=env)
+    assert attempts.notes() == ["new"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is flushed in one block with the tool's own text")
+def test_so_does_other_text_in_a_files_buffer_as_a_tool_that_replay_skips_begins(attempts, env):  # noqa: F811
+    tools = SKIPPED.format("pass").rpartition('say("before")')[0]
+    attempts.write(f"{PRELUDE}{tools}(file := open('log', 'a')).write(os.environ['TEXT']), send(){END}")
+    crash(attempts, env | {"TEXT": "one"})
+    assert attempts.run(env=env | {"TEXT": "two"}).code == 75
 
 
 def test_a_childs_earlier_output_may_come_at_another_moment_on_replay(attempts, env):  # noqa: F811

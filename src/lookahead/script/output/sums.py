@@ -49,6 +49,7 @@ if TYPE_CHECKING:
 STDOUT = 0
 """The target that is no file. A file's is the number of its handle."""
 
+_BUFFERED = b"buffered "
 _MOST_HELD, _LONGEST_HELD = 256, 1 << 12  # Writes, and bytes in one.
 _PATIENCE = 10.0  # Seconds for which the process may stand idle before a write that is due is given up.
 _LONGEST_WAIT = 600.0  # The same, while it computes or sleeps.
@@ -64,6 +65,7 @@ class Target:
         self.changed: dict[Key, Account] = {}  # Since bytes last left the process for it.
         self.offsets: dict[str, int] = {}  # By account of blocks: how much has been written in one order.
         self.bridge: Key | None = None
+        self.buffered: Key | None = None  # Like a bridge, but outside the tool call in which the output mixed.
 
 
 class Sums:
@@ -145,7 +147,7 @@ class Sums:
 
     def _hear_the_rest(self, layers: list[Layer]) -> None:
         """Account for the text that is in buffers, and for any that will go through a `write` that has been kept."""
-        buffered = []
+        buffered, outside = [], None
         with self._steps.quiet, suppress(ImportError):  # A build may lack `_ctypes`.
             from lookahead.script.output import unheard
 
@@ -157,14 +159,22 @@ class Sums:
             if get_ident() == self._steps.main_thread:
                 series = self._series(target)
                 name = f"{series}@{target.offsets.get(series, 0)}".encode()
+                if self._step() and not (target.bridge or target.buffered or target.handle):
+                    outside = target.number, 0, _BUFFERED + name  # Replay may skip that call, and prints this even so.
                 target.bridge = target.bridge or (target.number, self._step(), name)
                 self.add_in_order(target, data)
+                if data and outside and target is self.stdout:
+                    self._add(target, outside, data)
             elif target.bridge:  # This thread's own text may be in there.
                 self._strike(target.bridge)
                 target.bridge = None
 
     def _find_bridge(self, target: Target) -> Target:
-        target.bridge = next((key for key in self._earlier.get(target.number, ()) if type(key[2]) is bytes), None)
+        for key in reversed(self._earlier.get(target.number, {})):
+            if type(key[2]) is bytes and key[2].startswith(_BUFFERED):
+                target.buffered = key
+            elif type(key[2]) is bytes:
+                target.bridge = key
         return target
 
     def _series(self, target: Target) -> str:
@@ -231,10 +241,11 @@ class Sums:
         """These bytes follow all that the main thread has written there, and its own account has not begun."""
         offset = target.offsets.get(series := self._series(target), 0)
         target.offsets[series] = offset + len(data)
-        if (key := target.bridge) and type(key[2]) is bytes:
-            name, _, start = key[2].decode().partition("@")
-            if name == series and (data := bytes(data[max(int(start) - offset, 0) :])):
-                self._add(target, key, data)
+        for key in target.bridge, target.buffered if target.buffered in self._due else None:
+            if key and type(key[2]) is bytes:
+                name, _, start = key[2].removeprefix(_BUFFERED).decode().partition("@")
+                if name == series and (rest := bytes(data[max(int(start) - offset, 0) :])):
+                    self._add(target, key, rest)
 
     def add_block(self, target: Target, data: Any) -> None:
         """These bytes are about to leave a file's buffer."""
