@@ -83,7 +83,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | README | team's rename raises | fixed for os.rename/replace; open for os.link and C code | test_enclosures.py |
 | README | earlier release's cluster runs lose lines | fixed (proof or park) | test_old_snapshots.py |
 | README | 0.3.0's runs: writes beside threads unchecked | open, not tried | existing xfail |
-| README | Text buffered at the first thread | fixed, unless a skipped tool starts it | [text_at_first_thread_not_compared](bugs/text_at_first_thread_not_compared.md) |
+| README | Text buffered at the first thread | fixed, but for a file's as a skipped tool begins | [text_at_first_thread_not_compared](bugs/text_at_first_thread_not_compared.md) |
 | README | tryout's C code in $TMPDIR; spare folder's old path | fixed (park); tested by rule, not under the real fault | journal/bugs |
 | README 8 | A replaced cluster.toml | fixed | tests/cluster/test_secrets.py |
 | README 17 | Commits wait for three replicas | open | Proof in journal/damaged-disks.md; xfail in test_start_gate.py |
