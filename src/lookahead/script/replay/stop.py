@@ -14,8 +14,6 @@ If the script goes on with its work, the signal was no stop, and these are taken
 
 from __future__ import annotations
 
-import sys
-
 from lookahead.process.errors import chain, handled_by
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record import facts
@@ -139,8 +137,8 @@ class Stop:
         So does a loop's iterator that an exception drops, though that exception is not yet being handled.
         """
         self.may_have_ended(subject)
-        is_dropped = isinstance(sys.exception(), GeneratorExit) and get_ident() == self._position.main_thread
-        if is_dropped and self.can_be_resumed:
+        is_dropped = (self._mains_error() or (0, ""))[1] == "GeneratorExit"
+        if is_dropped and self.can_be_resumed and get_ident() == self._position.main_thread:
             steps = self._position.strands.of_thread().steps
             self._dropped = self._dropped if self._dropped[0] == steps else (steps, [])
             self._dropped[1].append(subject)
