@@ -51,7 +51,7 @@ def _finalizes(frame: FrameType, handled: BaseException | None) -> bool:
         return type(handled) is GeneratorExit
     if code.co_name == _CLOSES_FILE:
         return True
-    first = origin.variables(frame).get(next(iter(code.co_varnames), ""))
+    first = frame.f_locals.get(next(iter(code.co_varnames), ""))  # Not `variables`: a profile hook writes this back.
     if not code.co_argcount and type(first) is tuple and first:  # A wrapper takes `*args`.
         first = first[0]
     if issubclass(type(first), ref):
