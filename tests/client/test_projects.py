@@ -249,6 +249,23 @@ def test_the_projects_data_is_shipped_though_the_script_also_names_a_file_beside
     assert folder.pack("mail.py").script == "mail.py"
 
 
+@pytest.mark.parametrize(
+    ("text", "is_whole"),
+    [
+        *(
+            (text, True)
+            for text in ("data/*.txt", "data/%s.txt", "data/{name}.txt", "*.csv", "**/*.txt", "rows_%d.csv")
+        ),
+        *((text, True) for text in ("../data", "/../data/*", "config.json")),
+        *((text, False) for text in ("*", "{}", "%ds", "{}.{}", "%s/%s", "*.tsv", "/data", "../..", "../scripts")),
+    ],
+)
+def test_data_that_is_named_by_a_pattern_from_above_or_as_a_namesake_is_shipped(write, text, is_whole):
+    files = "data/a.txt", "rows_1.csv", "config.json", "scripts/config.json"
+    write({"pyproject.toml": PYPROJECT.format(""), "scripts/a.py": repr(text)} | dict.fromkeys(files, ""))
+    assert folder.pack("scripts/a.py").script == ("scripts/a.py" if is_whole else "a.py")
+
+
 def test_the_files_that_rows_name_are_shipped_with_a_batch_and_with_its_retry(write, submit, cluster):
     reads = "import sys\nprint(open(sys.argv[1]).read())"
     write(planner("") | {"scripts/count.py": reads + "\nsys.exit(1)", "rows.txt": "data/city.txt"})

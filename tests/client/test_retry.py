@@ -638,6 +638,34 @@ def test_a_token_that_is_signed_anew_stands_for_the_same_account(place, subject,
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize(("header", "query"), [("PRIVATE-TOKEN", ""), ("apikey", ""), ("X-Shop", "&access_token=")])
+def test_a_request_with_another_credential_of_any_name_is_another_request(place, header, query):
+    work = f"""
+        token = "ann" * 8
+        path, headers = ("/orders?pay{query}" + token, {{}}) if "{query}" else ("/orders?pay", {{"{header}": token}})
+        urllib.request.urlopen(urllib.request.Request(URL + path, b"{{}}", headers)).read()
+    """
+    place.fail_after(work)
+    assert place.retry(work).code == 0
+    assert place.retry(work.replace("ann", "bob"), of="-retry1").code == 75 and place.seen.total() == 1
+
+
+@pytest.mark.parametrize("place", ["cluster"], indirect=True)
+@pytest.mark.parametrize(
+    "work",
+    [
+        'urllib.request.urlopen(urllib.request.Request(URL, b"{}", {"Cookie": "t=" + os.environ["TENANT"]}))',
+        'subprocess.run(["printenv", "TENANT"])',
+    ],
+    ids=["cookie", "command"],
+)
+def test_a_step_that_has_a_changed_variable_is_another_step(place, work):
+    place.fail_after(work, "--env=TENANT=acme-inc", "--env=MY_API_KEY=first-key")
+    assert place.retry(work + FAIL, "--env=MY_API_KEY=second-key").code == 1
+    assert place.retry(work, "--env=TENANT=globex-inc", of="-retry1").code == 75
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
 @pytest.mark.parametrize(
     ("work", "region", "code"),
     [(SIGNED, "north", 75), ("os.system('true')", "south", 75), ("post('pay'), os.system('true')", "north", 0)],

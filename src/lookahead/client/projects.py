@@ -24,6 +24,7 @@ from lookahead.core.settings import MODULE
 # With these, a script can reach a package that it does not import by name.
 _INDIRECT = frozenset({"importlib", "pkgutil", "runpy", "subprocess"})
 _UNREAD_LOCKS = ("poetry.lock", "pdm.lock", "Pipfile.lock", "pylock.toml")
+_GAP = re.compile(r"\*|\{[^{}]*\}|%(?:\(\w+\))?[-\d.]*[sdf]")  # A wildcard, or a place for a formatted value.
 _MOST_MODULES, _LONGEST_PATH = 200, 300
 _LAUNCHER = "import sys\nfrom {module} import {first}\n\nif __name__ == '__main__':\n    sys.exit({function}())\n"
 
@@ -184,9 +185,10 @@ def _of_script(script: str, args: Sequence[str], use_project: bool | None) -> It
     paths = {text.partition("=")[2] if text.startswith("-") else text for text in (*texts, *args)}
     is_top = found.root == alone.root
     needs_packages = not has_block and bool(imported - sys.stdlib_module_names - {"lookahead"} or imported & _INDIRECT)
-    beside = _named_in(alone.root, paths)
-    # From its own folder, Python would find only the files beside it.
-    names_data = _named_in(found.root, paths) - beside and not (beside and os.getcwd() == alone.root)
+    beside, at_top, here = _named_in(alone.root, paths), _named_in(found.root, paths), os.getcwd()
+    # Python finds a relative path in the working folder, whatever else has that name.
+    elsewhere = at_top if here == found.root and not is_top else at_top - beside
+    names_data = (elsewhere and not (beside and here == alone.root)) or _leads_up(alone.root, found.root, paths)
     if own or names_data or (needs_packages and (is_top or found.declarations() is None)):
         yield whole
         if is_top:
@@ -226,7 +228,28 @@ def _has_module(folder: str, name: str) -> bool:
 def _named_in(folder: str, texts: set[str]) -> set[str]:
     """Those of these that are the relative path of data in the folder."""
     paths = (text for text in texts if 0 < len(text) < _LONGEST_PATH and text.strip("./") and text[0] != "/")
-    return {path for path in paths if not path.startswith("../") and os.path.exists(os.path.join(folder, path))}
+    return {path for path in paths if not path.startswith("../") and _may_find(folder, path)}
+
+
+def _leads_up(folder: str, top: str, texts: set[str]) -> bool:
+    """Whether one of these leads from the folder, by `..`, to data elsewhere in the project."""
+    upward = (text.lstrip("/") for text in texts if len(text) < _LONGEST_PATH and text.lstrip("/").startswith("../"))
+    paths = (os.path.normpath(os.path.join(folder, text)) for text in upward)
+    outside = (path for path in paths if path.startswith(f"{top}/") and not f"{path}/".startswith(f"{folder}/"))
+    return bool(_named_in(top, {os.path.relpath(path, top) for path in outside}))
+
+
+def _may_find(folder: str, path: str) -> bool:
+    """Whether a path is there. It may have wildcards or placeholders, if it spells out its folder or its extension."""
+    if os.path.exists(os.path.join(folder, path)):
+        return True
+    pieces = _GAP.split(path)
+    if not pieces[1:] or "\0" in path or not ("/" in pieces[0] or re.search(r"\.\w+$", pieces[-1])):
+        return False
+    import glob
+
+    pattern = "*".join(map(glob.escape, pieces))
+    return any(next(glob.iglob(one, root_dir=folder), None) for one in {pattern, pattern.replace("**/", "")})
 
 
 def _uses(script: str) -> tuple[set[str], set[str], bool]:

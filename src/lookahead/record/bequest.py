@@ -115,6 +115,8 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         earlier.start._replace(version=trail.VERSION),
         facts.RETRY_HEADING.entry(tuple(heading)),
         facts.SECRETS_BY_NAME.entry(all(map(private.is_declared, changed)) and was_by_name),
+        *map(facts.RETRY_CHANGED.entry, earlier.inputs[facts.RETRY_CHANGED]),
+        *(facts.RETRY_CHANGED.entry(name) for name in changed if not private.is_declared(name)),
         *(facts.USED_SECRET.entry(used) for used in earlier.inputs[facts.USED_SECRET]),
         *(facts.GIVEN_NAMES.entry(names) for names in earlier.inputs[facts.GIVEN_NAMES]),
         facts.PROBE_APART.entry(any(earlier.inputs[facts.PROBE_APART])),

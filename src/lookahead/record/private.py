@@ -23,6 +23,7 @@ _DECLARING = (
 # A prefix that a provider reserves for its keys, or a signed JSON web token.
 _KEY = rb"AIza[-\w]{35}|(sk-|gh[opsu]_|github_pat_|hf_|xox[bp]-)[-\w]{20,}|eyJ[-\w]+\.[-\w]+\.[-\w]+"
 on_use: Callable[[str, bytes], object] | None = None
+as_data: set[str] = set()  # Variables that the user has changed for a retry, and whose values therefore count.
 _names: dict[bytes, str] = {}  # By value, the longest first.
 _count = -1  # Of all variables, when they were last looked through.
 
@@ -39,6 +40,7 @@ def note(given: tuple[str, ...]) -> dict[bytes, str]:
         return {}
     _count = len(os.environ)
     names = [name for name in os.environ if name in given or is_named_as_secret(name)]
+    names = [name for name in names if name not in as_data or has_form_of_key(os.fsencode(os.environ[name]))]
     found = {os.fsencode(os.environ[name]): name for name in names if name not in _names.values()} | _names
     listed = os.fsencode(" ".join(names))  # The names are saved, so no value may be a part of one.
     kept = [value for value in found if value in _names or (len(value) >= SHORTEST and value not in listed)]

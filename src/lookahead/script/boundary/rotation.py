@@ -8,7 +8,7 @@ from lookahead.core.identity import digest
 from lookahead.record import facts, private
 from lookahead.record.inheritance import context_for
 from lookahead.transport import cookies
-from lookahead.transport.digests import account_of, may_be_data, with_data_kept
+from lookahead.transport.digests import account_of, may_be_data, other_credentials, with_data_kept
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -59,6 +59,7 @@ def context_of(request: Request) -> str:
     values = [account.partition("/")[0] if account.startswith("AWS4-") else account]  # A date follows the key's id.
     values += (cookies.telling(value) for name, value in request.headers if name.lower() == "cookie")
     values += (value for _, value in may_be_data(request))
+    values += (_claims_or_word(word) for value in other_credentials(request) for word in value.split(" "))
     return context_for(" ".join(values))
 
 

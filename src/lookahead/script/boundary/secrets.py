@@ -17,6 +17,7 @@ class Secrets:
         self._steps, self._salt, self._given = steps, salt, given
         self._earlier = {(name, check) for name, check in steps.facts.all(facts.USED_SECRET)}
         self._used: set[str] = set()
+        private.as_data.update(steps.facts.all(facts.RETRY_CHANGED))
         private.note(given)
         private.on_use = self._note_use
 
