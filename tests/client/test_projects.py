@@ -266,6 +266,12 @@ def test_data_that_is_named_by_a_pattern_from_above_or_as_a_namesake_is_shipped(
     assert folder.pack("scripts/a.py").script == ("scripts/a.py" if is_whole else "a.py")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running the script would find that path")
+def test_data_that_a_script_only_finds_by_walking_is_shipped(write):
+    write({"pyproject.toml": PYPROJECT.format(""), "data/a.txt": "", "scripts/a.py": "import os\nlist(os.walk('.'))"})
+    assert folder.pack("scripts/a.py").script == "scripts/a.py"
+
+
 def test_the_files_that_rows_name_are_shipped_with_a_batch_and_with_its_retry(write, submit, cluster):
     reads = "import sys\nprint(open(sys.argv[1]).read())"
     write(planner("") | {"scripts/count.py": reads + "\nsys.exit(1)", "rows.txt": "data/city.txt"})
