@@ -6,6 +6,7 @@ every start would take longer than all the rest of starting. No other code is af
 
 from __future__ import annotations
 
+import io
 import marshal
 import os
 import sys
@@ -59,7 +60,7 @@ class _Loader(SourceFileLoader):
 
 def _read(path: str) -> bytes:
     try:
-        with open(path, "rb", 0) as file:
+        with io.open(path, "rb", 0) as file:
             return file.read()
     except OSError:
         return b""

@@ -37,6 +37,11 @@ def keep(fd: int, is_one_of_many: bool = False) -> int:
     return high
 
 
+def copy(fd: int) -> int:
+    """Return a descriptor of our own for what this one of the script's is now. Close that with `release`."""
+    return keep(posix.dup(fd), is_one_of_many=True)
+
+
 def release(fd: int) -> None:
     _kept.pop(fd, None)
     _close(fd)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import io
 import os
 
 
 def kinds(process: int | str) -> dict[str, str]:
     """Return the kind of each by its mount point. Raises `OSError` if the process has ended."""
-    with open(f"/proc/{process}/mounts", "rb") as table:
+    with io.open(f"/proc/{process}/mounts", "rb") as table:
         rows = [line.split() for line in table]
     return {os.fsdecode(row[1].decode("unicode_escape").encode("latin-1")): row[2].decode() for row in rows}

@@ -12,7 +12,7 @@ from functools import cache, lru_cache
 from types import CodeType, FrameType, FunctionType
 
 from lookahead.process import late_threads
-from lookahead.process.threads import RLock, get_ident, start_new_thread
+from lookahead.process.threads import RLock, get_ident, start_new_thread, without_signals
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -73,7 +73,7 @@ def start_relay(work: Callable[..., object], *args: object) -> None:
         finally:
             relays.discard(get_ident())
 
-    with late_threads.allowed():
+    with late_threads.allowed(), without_signals():
         start_new_thread(serve, ())
 
 

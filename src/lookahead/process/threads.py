@@ -7,6 +7,7 @@ runtime's waits give way to the others.
 
 from __future__ import annotations
 
+import _signal
 import _thread
 import select
 import sys
@@ -16,17 +17,31 @@ from _thread import _local
 from _thread import allocate_lock as allocate_lock
 from _thread import get_ident as _real_ident
 from _thread import start_new_thread as start_new_thread
+from contextlib import contextmanager
 from time import sleep as _real_sleep
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
     from typing import Any
 
 POLLIN, POLLOUT = 1, 4
 poll: Callable[[], Any] = getattr(select, "poll", None)  # type: ignore[assignment]
 get_ident: Callable[[], int] = staticmethod(_real_ident)
 """It is wrapped, so that `allow_green` can change what it does for all who have imported it."""
+_FOR_ANY_THREAD = "ABRT", "BUS", "FPE", "ILL", "SEGV", "SYS", "TRAP", "TTIN", "TTOU"  # What its own acts bring on it.
+_SCRIPTS_SIGNALS = _signal.valid_signals() - {getattr(_signal, f"SIG{name}") for name in _FOR_ANY_THREAD}
+
+
+@contextmanager
+def without_signals() -> Iterator[None]:
+    """A thread that is started in this takes no signal that the script has blocked, and gets no `SIGPIPE`."""
+    mask = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
+    try:
+        _signal.pthread_sigmask(_signal.SIG_BLOCK, _SCRIPTS_SIGNALS)
+        yield
+    finally:
+        _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
 
 
 def are_green() -> bool:

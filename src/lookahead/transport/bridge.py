@@ -22,6 +22,7 @@ from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
 from lookahead.core.tasks import current_task
 from lookahead.process import late_threads, origin
+from lookahead.process.threads import without_signals
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
@@ -107,7 +108,7 @@ class AsyncAnswer:
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
         arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
         (context := contextvars.copy_context()).run(transport.line.set, self.line)
-        with late_threads.allowed():
+        with late_threads.allowed(), without_signals():
             _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
 
     async def is_direct(self) -> bool:

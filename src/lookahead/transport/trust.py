@@ -9,6 +9,7 @@ from __future__ import annotations
 import _thread
 import contextlib
 import functools
+import io
 import os
 import posix
 import re
@@ -150,7 +151,7 @@ def _source_at(path: str) -> Source:
     if os.path.realpath(path) in _system_paths():
         return Trust()
     try:
-        with open(path, encoding="latin-1") as file:
+        with io.open(path, encoding="latin-1") as file:
             text = file.read(_LARGEST_FILE)
     except OSError:  # A folder, most likely.
         return None

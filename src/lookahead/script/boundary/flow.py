@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ast
+import io
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
@@ -22,7 +23,7 @@ _EXITS = "exit", "_exit", "abort"
 def _parse(filename: str) -> dict[ast.AST, ast.AST]:
     """Return the parent of each node in this file, or nothing if it cannot be read."""
     try:
-        with open(filename, "rb") as file, warnings.catch_warnings(action="ignore"):
+        with io.open(filename, "rb") as file, warnings.catch_warnings(action="ignore"):
             module = ast.parse(file.read())
     except (OSError, SyntaxError, SystemError, ValueError, RecursionError):
         return {}

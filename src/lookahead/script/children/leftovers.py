@@ -6,6 +6,7 @@ huge limit on file locks, which Linux does not enforce.
 
 from __future__ import annotations
 
+import io
 import os
 import posix
 import select
@@ -152,7 +153,7 @@ def _is_orphan(pid: int, script: int) -> bool:
     """Threads have ids too. A fork of the script is a shadow, and the heir of a relay is the runtime's own as well."""
 
     def read(pid: int, name: str) -> bytes:
-        with open(f"/proc/{pid}/{name}", "rb") as file:
+        with io.open(f"/proc/{pid}/{name}", "rb") as file:
             return file.read()
 
     if b"\nTgid:\t%d\n" % pid not in read(pid, "status") or script in proc.ancestors(pid):

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import os
+import posix
 from collections import deque
 from functools import partial
 
+from lookahead.process import descriptors
 from lookahead.process.threads import RLock
 
 TYPE_CHECKING = False
@@ -23,7 +25,8 @@ class Printing:
         self._parts, self._lock = parts, RLock()
         self._relays: list[Relay] = []
         self._last_prints: LastPrints | None = None
-        self._due: deque[tuple[int, int, int, bytes]] = deque()  # Where, after how much, whose, and what.
+        self._due: deque[tuple[int, int, int, bytes, int]] = deque()  # Stream, after how much, whose, what, and where.
+        self._targets: set[int] = set()  # Of those pieces: what their streams were as their commands began.
         self._tools: dict[int, dict[int, Relay]] = {}  # By step: those for its children that are not recorded.
 
     def relays(self, fds: Iterable[int], keep: Callable[[int, bytes], None] | None) -> dict[int, Relay]:
@@ -39,7 +42,7 @@ class Printing:
                         made[fd] = made[1]
                     else:
                         made[fd] = Relay(fd, partial(self._emit, keep, parts.steps.bodies()), self._let_go)
-                        self._hold(made[fd].source, fd)
+                        self._hold(made[fd].source, made[fd].target)
             except (OSError, RuntimeError):  # There is no such stream, or no room for another descriptor or thread.
                 continue
         with self._lock:
@@ -79,11 +82,26 @@ class Printing:
     def schedule(self, owner: int, printed: Iterable[tuple[int, int, bytes, bool]]) -> None:
         """On replay, each piece comes once as much has been printed as had been at the time."""
         with self._lock:
-            new = [(fd, size, 0 if is_late else owner, data) for fd, size, data, is_late in printed]
+            pieces = list(printed)
+            targets = {fd: self._target_for(fd) for fd in {piece[0] for piece in pieces}}
+            new = [(fd, size, 0 if is_late else owner, data, targets[fd]) for fd, size, data, is_late in pieces]
             is_mixed = bool(self._due and new)
             self._due += new
             if is_mixed:
                 self._due = deque(sorted(self._due, key=lambda piece: piece[:2]))
+
+    def _target_for(self, fd: int) -> int:
+        try:
+            same = next((one for one in self._targets if os.path.samestat(posix.fstat(one), posix.fstat(fd))), None)
+            self._targets.add(target := same or descriptors.copy(fd))
+        except OSError:  # There is no such stream, or no room for another descriptor.
+            return fd
+        return target
+
+    def _drop_targets(self) -> None:
+        for target in self._targets - {piece[-1] for piece in self._due}:
+            self._targets.remove(target)
+            descriptors.release(target)
 
     def catch_up(self, owner: int | None = None, everything: bool = False) -> None:
         """Call before the script prints, or once it has waited for the process `owner`."""
@@ -94,11 +112,13 @@ class Printing:
                 streams = self._parts.streams
                 due, self._due = self._due, deque()
                 for piece in due:
-                    fd, size, whose, data = piece
+                    fd, size, whose, data, target = piece
                     if everything or whose == owner or size <= streams.sizes[fd]:
-                        streams.pass_on(fd, data)
+                        streams.pass_on(fd, data, is_sent=True)
+                        streams.send(target, data)
                     else:
                         self._due.append(piece)
+                self._drop_targets()
 
     def stop(self) -> None:
         self.catch_up(everything=True)
@@ -110,18 +130,23 @@ class Printing:
     def forget(self) -> None:
         """In a forked child."""
         relays, self._relays, self._due = self._relays, [], deque()
+        self._drop_targets()
         for relay in relays:
             relay.abandon()
         if self._last_prints:
             self._last_prints.close()
 
-    def _emit(self, keep: Callable[[int, bytes], None] | None, bodies: list[ToolCall], fd: int, data: bytes) -> None:
+    def _emit(
+        self, keep: Callable[[int, bytes], None] | None, bodies: list[ToolCall], fd: int, target: int, data: bytes
+    ) -> None:
         streams, is_local = self._parts.streams, not self._parts.home.is_fresh
         if is_local:  # A kill would lose what has left the relay's pipe and not yet reached its target.
-            streams.send(fd, data)
+            streams.send(target, data)
         if keep:
             keep(fd, data)
         for body in bodies:  # In case replay has to skip it.
             if not body.has_ended:
                 body.printed(-fd, data)
-        streams.pass_on(fd, data, is_sent=is_local)
+        streams.pass_on(fd, data, is_sent=True)
+        if not is_local:
+            streams.send(target, data)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import fcntl
+import io
 import posix
 from _signal import SIGURG
 from contextlib import suppress
@@ -20,7 +21,7 @@ _MAP_FIXED = 0x10
 def of(fd: int) -> list[tuple[int, int, int]]:
     """The address, length and offset of each mapping through which this file can be changed."""
     inode, found = str(posix.fstat(fd).st_ino), []
-    with suppress(OSError), open("/proc/self/maps") as maps:
+    with suppress(OSError), io.open("/proc/self/maps") as maps:
         for addresses, rights, offset, _, mapped, *_ in map(str.split, maps):
             if mapped == inode and rights[1::2] == "ws":
                 start, end = (int(address, 16) for address in addresses.split("-"))

@@ -7,6 +7,7 @@ import _socket
 import contextlib
 import fcntl
 import gc
+import io
 import os
 import stat
 import sys
@@ -74,7 +75,7 @@ def snapshot(address: str, scene: Scene) -> None:
     address, most, *_ = address.split(" ")
     interrupts: list[BaseException] = []
     with contextlib.suppress(OSError):
-        with open("/proc/self/statm") as sizes:
+        with io.open("/proc/self/statm") as sizes:
             _, resident, shared, *_ = map(int, sizes.read().split())
         megabytes = (resident - shared) * os.sysconf("SC_PAGE_SIZE") / 1e6
         if megabytes > float(most):

@@ -8,7 +8,7 @@ import struct
 from contextlib import suppress
 
 from lookahead.process import late_threads
-from lookahead.process.threads import start_new_thread
+from lookahead.process.threads import start_new_thread, without_signals
 
 PARAMETERS = "server_version", "server_encoding", "client_encoding", "DateStyle", "IntervalStyle", "TimeZone"
 PARAMETERS += "integer_datetimes", "standard_conforming_strings"  # type: ignore[assignment]
@@ -38,7 +38,7 @@ def start(parameters: dict[str, str | None]) -> int:
     listener = socket.create_server(("127.0.0.1", 0))
     listener.settimeout(_PATIENCE)
     port: int = listener.getsockname()[1]
-    with late_threads.allowed():
+    with late_threads.allowed(), without_signals():
         start_new_thread(_serve, (listener, parameters))
     return port
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import gc
+import io
 import mmap
 import os
 import posix
@@ -155,7 +156,7 @@ def _threads_at_work(busy: set[int]) -> set[int]:
 
 def _is_busy(thread: str) -> bool:
     try:
-        with open(f"/proc/self/task/{thread}/stat", "rb") as status:
+        with io.open(f"/proc/self/task/{thread}/stat", "rb") as status:
             return status.read().rpartition(b") ")[2][:1] in b"RDt"
     except OSError:
         return False

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import mmap
 import os
 import socket
@@ -133,7 +134,7 @@ class Process:
         """By device and inode: what the script's parent has given it, besides its output."""
         found: dict[tuple[int, int], str] = {}
         for fd in sorted(map(int, os.listdir(f"/proc/{self.pid}/fd")), key=lambda fd: fd in (1, 2)):
-            with suppress(OSError), open(f"/proc/{self.pid}/fdinfo/{fd}") as info:
+            with suppress(OSError), io.open(f"/proc/{self.pid}/fdinfo/{fd}") as info:
                 status, flags = os.stat(self._link(fd)), int(info.read().split()[3], 8)
                 if fd in (1, 2):
                     found.pop((status.st_dev, status.st_ino), "")

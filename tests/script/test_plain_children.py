@@ -1,0 +1,78 @@
+"""With no crash, the threads and pipes that serve a script's children change nothing for it or for them."""
+
+import os
+import pty
+import subprocess
+
+import pytest
+from support.scripts import LOOKAHEAD
+
+HEAD = "import os, signal, subprocess, sys\nfrom subprocess import PIPE, Popen\n"
+SAME = {
+    "the default action of SIGPIPE": """
+signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+for _ in range(20):
+    first = Popen(["yes"], stdout=PIPE)
+    second = Popen(["head", "-1"], stdin=first.stdout, stdout=PIPE)
+    first.stdout.close()
+    print(second.communicate(), first.wait())
+""",
+    "a blocked signal": """
+child = Popen(["cat"], stdin=PIPE, stdout=PIPE)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+print(child.communicate(b"text"), signal.sigwait([signal.SIGTERM]))
+""",
+    "a file in place of the output that a child has": """
+child = Popen(["cat"], stdin=PIPE)
+saved = os.dup(1)
+os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 1)
+child.communicate(b"from the child\\n")
+os.dup2(saved, 1)
+print(repr(open("log").read()))
+""",
+}
+
+
+@pytest.mark.parametrize("case", SAME)
+def test_it_is_as_under_python(scripts, case):
+    assert scripts.same(scripts.write(HEAD + SAME[case])).code == 0
+
+
+def test_a_childs_output_goes_where_it_did_on_a_resume_too(attempts):
+    attempts.write(HEAD + SAME["a file in place of the output that a child has"] + "tool(note)('end'), crash()")
+    attempts.crash()
+    assert attempts.finish() == "from the child\n''\n"
+
+
+def test_a_script_can_print_through_tee(scripts):
+    source = """
+tee = Popen(["sh", "-c", "ulimit -f 99; exec tee log"], stdin=PIPE)
+os.dup2(tee.stdin.fileno(), 1)
+print("from the script", flush=True)
+subprocess.run(["echo", "from a command"])
+os.close(1), tee.stdin.close(), tee.wait(), os.dup2(2, 1)
+"""
+    assert scripts.same(scripts.write(HEAD + source)).stdout == "from the script\nfrom a command\n"
+
+
+def test_a_call_works_while_open_is_mocked(scripts):
+    source = """
+from unittest import mock
+from agent_tools import ask
+with mock.patch("builtins.open", mock.mock_open(read_data="x")) as mocked:
+    print([ask(f"question {number}") for number in range(3)], subprocess.call("true"))
+print([call.args for call in mocked.call_args_list if "/proc" in str(call.args)])
+"""
+    assert scripts.same(scripts.write(HEAD + source)).code == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's terminal for output cannot be read")
+def test_a_pager_can_read_keys_from_its_standard_error(scripts):
+    script = scripts.write(HEAD + "sys.exit(subprocess.call([sys.executable, '-c', 'import os; os.read(2, 1)']))")
+    master, terminal = pty.openpty()
+    os.write(master, b"q\n")
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), terminal)
+    code = subprocess.call([*LOOKAHEAD, "run", script], env=scripts.env("run"), timeout=240, **streams)
+    os.close(terminal), os.close(master)
+    assert code == 0
