@@ -99,6 +99,13 @@ def test_stored_guesses_are_deleted_when_the_script_fails_before_it_reaches_them
     assert outcome.code == 1 and provider.stored == {"used"}, outcome.stderr
 
 
+def test_a_quota_that_hangs_up_on_guesses_gets_none_that_would_be_stored(provider):
+    provider.awaits = lambda: "last" in provider.prompts()
+    source = f"ask('first'), ask('stored', {RESPONSES!r}), ask('last', {RESPONSES!r}, store=False)"
+    assert provider.run(source, ["--quota", "model=8", "--cancellable", "model"]).code == 0
+    assert [request.is_early for request in provider.log if request.prompt == "stored"] == [False]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the provider can delete it")
 def test_a_stored_guess_does_not_stay_at_a_provider_that_refuses_deletions(provider):
     stores, provider.awaits = provider.answer, lambda: provider.stored

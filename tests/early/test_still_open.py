@@ -37,15 +37,7 @@ def test_lookups_keep_to_a_sleep_in_a_side_effects_bounded_poll(world):
     assert early == []
 
 
-@pytest.mark.parametrize(
-    "fact",
-    [
-        "import traceback; print(len(traceback.extract_stack()))",
-        REFUSED,
-        "import warnings; warnings.showwarning = lambda text, *_: print(text)\n"
-        "tool(lambda: warnings.warn('old', DeprecationWarning, stacklevel=2))()",
-    ],
-)
+@pytest.mark.parametrize("fact", ["import traceback; print(len(traceback.extract_stack()))", REFUSED])
 def test_the_runtimes_stand_ins_do_not_show(world, fact):
     world.same("ask('first')\n" + fact)
 

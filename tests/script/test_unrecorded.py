@@ -202,6 +202,50 @@ def test_a_tools_warnings_and_logs_name_its_caller(scripts):
     assert scripts.same(scripts.write(source)).stdout.count("old True") == 2
 
 
+def test_the_filters_see_a_tools_warning_as_its_callers(scripts):
+    scripts.write("import warnings\nwarnings.warn('imported', DeprecationWarning, stacklevel=2)", "aged.py")
+    source = """
+        import asyncio, os, sys, traceback, warnings
+        from lookahead import tool
+        warnings.showwarning = lambda message, kind, file, line, *_: print(message, os.path.basename(file), line)
+
+        def old(level, **options):
+            warnings.warn(f"level {level} {len(options)}", DeprecationWarning, level, **options)
+
+        async def later():
+            old(3)
+
+        async def main():
+            await tool(later)()
+
+        def call(level, mark):
+            mark(old)(level)
+
+        import aged
+        asyncio.run(main())
+        for mark in tool, tool(prefetch=True):
+            for level in range(4):
+                call(level, mark)
+        warnings.simplefilter("always")
+        call(4, tool)
+        if sys.version_info >= (3, 12):
+            tool(old)(1, skip_file_prefixes=("/nowhere",))
+        warnings.filterwarnings("error", module="__main__")
+        try:
+            call(2, tool)
+        except DeprecationWarning as error:
+            print([frame.name for frame in traceback.extract_tb(error.__traceback__)])
+
+        class Late:
+            def __del__(self, warn=warnings.warn, write=__import__("posix").write, kind=ResourceWarning):
+                warn("late", kind), write(1, b"warned\\n")
+
+        warnings.simplefilter("ignore")
+        sys.late = Late()
+        """
+    assert "level 2 0 script.py 15" in scripts.same(scripts.write(source)).stdout
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="what a bare socket gave is not recorded")
 def test_a_read_that_cannot_be_skipped_is_not_made_again(attempts, heard):
     attempts.write(PRELUDE + "seen = []\ntool(prefetch=True)(lambda: seen.append(send('ask')))(), crash()")

@@ -40,12 +40,14 @@ def owners():
                     yield f"{value.__module__}.{value.__qualname__}", vars(value)
 
 
-FIRST = "builtins os socket threading time".split()
+FIRST = "builtins os socket threading time warnings".split()
 for name in MODULES:
     importlib.import_module(name)
 found = {}
 for owner, members in owners():
     for name, value in list(members.items()):
+        if type(value) is functools.partial and type(value.func) is types.BuiltinFunctionType:
+            value = value.func  # A library has kept a stand-in with some arguments.
         if is_ours(value):
             found.setdefault(id(value.__func__ if type(value) is staticmethod else value), f"{owner}.{name}")
 print(*sorted(found.values()), sep="\n")
