@@ -33,11 +33,6 @@ def generator():
     next(body := names["body"]())
     return body
 
-def file():
-    "Python's own part of closing it would lose the signal, so that comes in the runtime's part."
-    (opened := open("log", "w")).buffer.raw.truncate = Arrives()
-    return opened
-
 things = [{things}]
 try:
     del things
@@ -47,7 +42,7 @@ try:
 except (KeyboardInterrupt, Late) as error:
     print(type(error).__name__, error.__context__)
 """
-THINGS = [f"{maker}(), Arrives()" for maker in ("queue.Queue", "Future", "client", "generator")] + ["file()"]
+THINGS = [f"{maker}(), Arrives()" for maker in ("queue.Queue", "Future", "client", "generator")]
 
 
 @pytest.mark.parametrize("things", THINGS)
@@ -65,6 +60,22 @@ def test_an_event_loop_hears_of_it_once(attempts):
     tail = "for _ in range(3):\n    loop.run_until_complete(asyncio.sleep(0))"
     attempts.write(head + DROPS.format(things=THINGS[0], signal="SIGUSR1") + tail)
     assert attempts.finish().count("heard") == 1
+
+
+def test_signals_that_come_together_in_a_finalizer_are_all_handled(attempts):
+    attempts.write("""
+        import _thread, functools, queue
+        heard, numbers = [], [signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGTERM]
+        for number in numbers:
+            signal.signal(number, lambda number, _: heard.append(number))
+        due = [staticmethod(functools.partial(_thread.interrupt_main, number)) for number in numbers]
+        things = [queue.Queue(), *(type("Arrives", (), dict(__del__=one))() for one in due)]
+        del things
+        for _ in range(1000):
+            pass
+        print(*sorted(heard))
+    """)
+    assert attempts.finish() == "10 12 14 15\n"
 
 
 def test_the_scripts_own_finalizer_drops_it_as_under_python(attempts):

@@ -19,20 +19,31 @@ if TYPE_CHECKING:
     from types import FrameType
 
 _OURS = "lookahead", "weakref", "_weakrefset"  # The last two have the callbacks of our weak containers.
-_CLOSES_FILE = "_close_raw"  # A file's finalizer is in C, and calls this.
 _LONGEST = 5.0  # Seconds, after which a further signal may break a finalizer that waits.
 _since: dict[int, float] = {}  # By signal that has been put off.
+_meanwhile: set[int] | None = None  # During a look at the stack, the signals that have come since it began.
 
 
-def put_off(number: int) -> type | None:
-    """In one of the runtime's finalizers, return a class. The calling handler must then only return an instance of it.
+def put_off(number: int) -> list[object] | None:
+    """Return None if a signal's handler may run now. Otherwise it must only return this list, and keep no reference.
 
     Python drops that, which marks the signal as due again with no bytecode in between. So the handler is next called
     at the next place where Python looks for signals.
     """
-    if _is_in_one(sys.exception()) and monotonic() < _since.setdefault(number, monotonic()) + _LONGEST:
-        return _repeater(number)
+    global _meanwhile
+    if _meanwhile is not None:  # To mark it as due would interrupt each step of the look that it has interrupted.
+        _meanwhile.add(number)
+        return []
+    numbers = _meanwhile = set[int]()
+    try:
+        is_put_off = _is_in_one(sys.exception()) and monotonic() < _since.setdefault(number, monotonic()) + _LONGEST
+    finally:
+        _meanwhile = None
+    if is_put_off:
+        return [_repeater(one)() for one in {number, *numbers}]
     _since.pop(number, None)
+    for one in numbers:
+        interrupt_main(one)  # type: ignore[arg-type]
     return None
 
 
@@ -49,8 +60,6 @@ def _finalizes(frame: FrameType, handled: BaseException | None) -> bool:
     code = frame.f_code
     if code.co_flags & origin.RESUMABLE:
         return type(handled) is GeneratorExit
-    if code.co_name == _CLOSES_FILE:
-        return True
     first = frame.f_locals.get(next(iter(code.co_varnames), ""))  # Not `variables`: a profile hook writes this back.
     if not code.co_argcount and type(first) is tuple and first:  # A wrapper takes `*args`.
         first = first[0]

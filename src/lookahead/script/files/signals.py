@@ -58,8 +58,8 @@ class _Handler:
                 sys.setprofile(None)
         # A script that reads signals from its own descriptor would hear this one twice.
         may_repeat = self._arrivals.is_set or self.func is _signal.default_int_handler
-        if may_repeat and (repeater := finalizers.put_off(number)):
-            return repeater()
+        if may_repeat and (repeaters := finalizers.put_off(number)) is not None:
+            return repeaters
         if asks_to_end:
             self._tell(False, _would_kill_children(number))
         try:
