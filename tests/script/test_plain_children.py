@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from support.scripts import LOOKAHEAD
+from support.waiting import wait_until
 
 HEAD = "import os, signal, subprocess, sys\nfrom subprocess import PIPE, Popen\n"
 SAME = {
@@ -54,6 +55,46 @@ subprocess.run(["echo", "from a command"])
 os.close(1), tee.stdin.close(), tee.wait(), os.dup2(2, 1)
 """
     assert scripts.same(scripts.write(HEAD + source)).stdout == "from the script\nfrom a command\n"
+
+
+SAVES = "cat > part; mv part saved"
+LEFT = {
+    "a dropped popen": f"os.popen({SAVES!r}, 'w').write('text')",
+    "a failure": f"child = Popen({SAVES!r}, shell=True, stdin=PIPE)\nchild.stdin.write(b'text')\n1 / 0",
+    "a destructor that waits": f"""
+class Saver:
+    def __del__(self):
+        self.child.communicate()
+
+(saver := Saver()).child = Popen({SAVES!r}, shell=True, stdin=PIPE)
+saver.child.stdin.write(b"text")
+sys.exit(3)
+""",
+}
+PIPELINE = f"""
+os.mkfifo("gate")
+first = Popen("cat gate; printf text", shell=True, stdout=PIPE)
+Popen({SAVES!r}, shell=True, stdin=first.stdout)
+"""
+LEFT["a pipeline and an exec"] = PIPELINE + "os.execvp('sh', ['sh', '-c', ': > gate'])"
+
+
+@pytest.mark.parametrize("case", LEFT)
+def test_a_child_gets_all_its_input_though_the_script_has_gone(scripts, case):
+    saved = scripts.ahead(scripts.write(HEAD + LEFT[case])).cwd / "saved"
+    wait_until(saved.exists)
+    assert saved.read_text() == "text"
+
+
+def test_the_program_of_an_exec_and_an_earlier_child_are_both_heard(scripts):
+    source = """
+os.mkfifo("gate"), os.mkfifo("done")
+Popen("cat gate; echo from the child; : > done", shell=True)
+os.dup2(Popen("cat done; echo through a pipe >&2", shell=True, stderr=PIPE).stderr.fileno(), 0)
+os.execvp("sh", ["sh", "-c", ": > gate; cat"])
+"""
+    outcome = scripts.ahead(scripts.write(HEAD + source))
+    assert sorted(outcome.stdout.splitlines()) == ["from the child", "through a pipe"]
 
 
 def test_a_call_works_while_open_is_mocked(scripts):

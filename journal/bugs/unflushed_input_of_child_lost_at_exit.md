@@ -1,0 +1,8 @@
+# A child never gets the input that Python flushes at exit
+
+- **Found by:** A model that compared scripts with commands against plain Python
+- **How it showed:** `os.popen(command, "w").write(text)` with no `close` gave the command nothing.
+- **Cause:** Python flushes that after it has stopped the thread that passes a child's input on.
+- **Fix:** As the script ends, `cat` takes over every input that is still open, and not only one with data waiting. So it does not matter which buffer holds the rest.
+- **Test:** `tests/script/test_plain_children.py`
+- **Cost:** A shell and a `cat` at exit, for each child whose input is open.
