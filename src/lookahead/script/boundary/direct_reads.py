@@ -110,6 +110,8 @@ class Fetch:
             elif link.snapshot and not liaison.settings.sequential:
                 return None
             else:
+                inputs.flush()  # A crash is most likely to come in a slow call.
+                liaison.steps.journal.flush()
                 self._alone.ask_for_shadow(self._need)
             link.wait_beside(fd, events, deadline)
             self._step = None

@@ -15,11 +15,14 @@ from lookahead.script.patches import replace
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from typing import Any
+    from collections.abc import Callable
+    from typing import Any, TypeVar
 
     from lookahead.script.replay.steps import Steps
 
-_KEY = "alarm"
+    T = TypeVar("T")
+
+_KEY, _IN_WAIT = "alarm", "ran out in wait"
 
 
 def is_set() -> bool:
@@ -77,6 +80,21 @@ def follow(steps: Steps, place: object) -> None:
         if left != now:
             stalls.alarm.set(stalls.alarm.seconds, left)
             _move(left)
+
+
+def during(steps: Steps, wait: Callable[[], T]) -> T:
+    """Make a wait for a command, which is over at once on replay. The timer runs out in it if it did in the run."""
+    if not (is_set() and steps.scope.get().thread == get_ident() == steps.main_thread):
+        return wait()
+    has_rung = steps.readings.recall(_IN_WAIT)
+    if has_rung is True:
+        clear()
+        raise_signal(SIGALRM)
+    try:
+        return wait()
+    finally:
+        if type(has_rung) is not bool:
+            steps.readings.note(_IN_WAIT, not is_set())
 
 
 def install(steps: Steps, gateway: stalls.Gateway, signal: Any) -> None:

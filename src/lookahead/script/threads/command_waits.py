@@ -12,6 +12,7 @@ from functools import partial
 from time import monotonic
 
 from lookahead.process import origin
+from lookahead.script.calls import alarms
 from lookahead.script.patches import wrap
 from lookahead.script.threads import timers
 from lookahead.script.threads.baton import LATER
@@ -35,7 +36,7 @@ def order_threads(steps: Steps, subprocess: Any) -> None:
             return method(*args, **kwargs)
         steps.order.baton.rest()
         try:
-            return method(*args, **kwargs)
+            return alarms.during(steps, partial(method, *args, **kwargs))
         finally:
             if steps.order.has_others or origin.other_threads():
                 woke(steps, is_new=True)

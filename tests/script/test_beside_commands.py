@@ -1,0 +1,131 @@
+"""What a script had learnt beside its own command or database, when a crash came before its next result or change."""
+
+import socket
+import subprocess
+import time
+
+import psutil
+import pytest
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+HEAD = """
+import posix, select, sqlite3, subprocess
+from pathlib import Path
+
+def start(before, after=":"):
+    '''The command does the second thing after `go`. A replayed one has time to end before this returns.'''
+    line = f"{before}; echo; until [ -e go ]; do sleep 0.01; done; {after}"
+    (child := subprocess.Popen(line, shell=True, stdout=subprocess.PIPE, bufsize=0)).stdout.readline()
+    select.select([], [], [], 0.5)
+    return child
+
+def go():
+    posix.close(posix.open("go", os.O_CREAT))  # This is no change that the runtime notes.
+
+def sleep_and_crash():
+    time.sleep(0.02)
+    if os.environ.get("CRASH") is not None:
+        posix.kill(os.getpid(), 9)  # The runtime gets no warning of this.
+"""
+LOOKS = {
+    "a poll": ("child = start(':'); seen = child.poll(); go(), child.wait()", "None"),
+    "a file": ("child = start('echo 1 > f', 'echo 2 > f'); seen = int(Path('f').read_text()); go(), child.wait()", "1"),
+    "a log": (
+        "Path('log').touch(); log, seen = open('log'), ''\n"
+        "child = start('printf a >> log', 'printf b >> log')\n"
+        "while child.poll() is None:\n"
+        "    seen += log.read(); go(), time.sleep(0.01)\n"
+        "seen += log.read()",
+        "ab",
+    ),
+    "a new database": ("seen = os.path.exists('db'); sqlite3.connect('db')", "False"),
+}
+
+
+def crash(attempts, source):
+    attempts.write(HEAD + source + "\nsleep_and_crash()\nprint(seen)")
+    if (outcome := attempts.run(env={"CRASH": ""})).code != -9:
+        pytest.fail(outcome.stderr)
+
+
+@pytest.mark.parametrize("name", LOOKS)
+def test_a_look_stands_once_the_scripts_own_work_has_gone_on(attempts, name):
+    source, seen = LOOKS[name]
+    crash(attempts, source)
+    assert attempts.finish() == seen + "\n"
+
+
+@OPEN
+def test_a_look_stands_once_c_code_has_changed_the_file(attempts):
+    crash(attempts, "seen = os.path.exists('f'); __import__('io').FileIO('f', 'w').close()")
+    outcome = attempts.run()
+    assert outcome.code == 75 or outcome.stdout == "False\n"
+
+
+def test_a_look_stands_after_a_kill_in_a_slow_read(attempts, scripts):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        url = f"http://127.0.0.1:{server.getsockname()[1]}/page"
+        attempts.write(f"""
+            import urllib.request
+            seen = os.path.exists("f")
+            urllib.request.urlopen({url!r}).read()
+            print(seen)
+        """)
+        command = "run", "--run-id", "r", "--sequential", "--prefetch", f"GET {url}", attempts.path
+        first = scripts.start(*command, **attempts.how())
+        with server.accept()[0] as connection:
+            connection.recv(4096)
+            await_poll(first)
+            first.kill()
+            first.wait()
+        (attempts.cwd / "f").touch()
+        second = scripts.start(*command, **attempts.how())
+        with server.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+            assert second.communicate(timeout=60)[0] == "False\n"
+
+
+def await_poll(process: subprocess.Popen):
+    """Return once it has slept through a second, which is far more than a call needs to count as slow."""
+    watched, idle = psutil.Process(process.pid), 0
+    while idle < 20:
+        idle = idle + 1 if watched.status() == psutil.STATUS_SLEEPING else 0
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize("wait", ["child.wait()", "child.communicate()"])
+def test_an_alarm_rings_in_the_wait_for_a_command_in_which_it_did(attempts, wait):
+    source = f"""
+def ring(*_):
+    raise TimeoutError
+signal.signal(signal.SIGALRM, ring)
+child = subprocess.Popen("until [ -e go ]; do sleep 0.01; done", shell=True)
+signal.alarm(2)
+try:
+    seen = {wait}
+except TimeoutError:
+    seen = "late"
+    Path("go").touch(), child.wait()
+"""
+    crash(attempts, source)
+    assert attempts.finish() == "late\n"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="See the README's known issues. It takes a race.")
+def test_output_that_came_after_a_timeout_is_not_read_before_it(attempts):
+    source = """
+child, seen = start("printf '\\\\nsoon'", "printf late"), b""
+while select.select([child.stdout], [], [], 0.01)[0] and (data := os.read(child.stdout.fileno(), 9)):
+    seen += data
+go(), child.wait()
+"""
+    crash(attempts, source)
+    assert attempts.finish() == "b'soon\\n'\n"
+
+
+@OPEN
+def test_psutil_finds_a_replayed_command(attempts):
+    crash(attempts, "import psutil\nchild = start(':'); seen = bool(psutil.Process(child.pid)); go(), child.wait()")
+    assert attempts.finish() == "True\n"
