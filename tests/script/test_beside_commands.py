@@ -38,6 +38,12 @@ LOOKS = {
         "seen += log.read()",
         "ab",
     ),
+    "a timeout": (
+        "child = start(':')\n"
+        "try: seen = child.wait(0.01)\n"
+        "except subprocess.TimeoutExpired: seen = 'late'; go(), child.wait()",
+        "late",
+    ),
     "a new database": ("seen = os.path.exists('db'); sqlite3.connect('db')", "False"),
 }
 
@@ -113,7 +119,6 @@ except TimeoutError:
     assert attempts.finish() == "late\n"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="See the README's known issues. It takes a race.")
 def test_output_that_came_after_a_timeout_is_not_read_before_it(attempts):
     source = """
 child, seen = start("printf '\\\\nsoon'", "printf late"), b""
@@ -123,6 +128,21 @@ go(), child.wait()
 """
     crash(attempts, source)
     assert attempts.finish() == "b'soon\\n'\n"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="See the README's known issues. It takes a race.")
+def test_a_commands_two_streams_come_in_their_order(attempts):
+    source = """
+line = "printf a; printf b >&2; until [ -e go ]; do sleep 0.01; done; printf c"
+child, seen = subprocess.Popen(line, shell=True, stdin=subprocess.DEVNULL, stdout=-1, stderr=-1, bufsize=0), b""
+select.select([], [], [], 0.5)
+while seen.count(b"c") == 0:
+    seen += b"".join(pipe.read(9) for pipe in select.select([child.stdout, child.stderr], [], [])[0])
+    b"b" in seen and go()
+child.wait()
+"""
+    crash(attempts, source)
+    assert attempts.finish() == "b'abc'\n"
 
 
 @OPEN

@@ -1,7 +1,8 @@
 """What is noted of a process that the script has started, inside `notes.PROCESS`. No tag may ever change.
 
 A *gate* is how many bytes of input and how many signals the process had been sent, where the end of its input counts
-as one. Replay holds an event back until the script has sent as many again. *Pieces* are data, as `private` cuts it.
+as one. Replay holds an event back until the script has sent as many again. A third number says how many of the script's
+waits for its output had run out, if any had. *Pieces* are data, as `private` cuts it.
 """
 
 from lookahead.record.kinds import Kinds
@@ -26,4 +27,4 @@ BEGAN = _kind(13, "time")  # When a command in an idempotent tool was started, b
 SPAN = _kind(14, "began ended")  # If it ran beside such a command.
 SHARED = _kind(15, "size")  # How much of its input it had read when another reader began to share that pipe.
 
-Gate = tuple[int, int]
+Gate = tuple[int, ...]
