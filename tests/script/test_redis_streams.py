@@ -17,11 +17,12 @@ async def read():
     async with redis.asyncio.Redis(**options) as client:
         return await client.xread(streams, count=1, block=0)
 
-client.xread(streams, block=1), note("waiting")
+client.set_response_callback("XREVRANGE", dict.fromkeys), client.xread(streams, block=1), note("waiting")
 [(_, [(_, entry)])] = {read}
 print(entry["result"])
 """
 PLAIN, PIPED = "client.xread(streams, count=1, block=0)", "client.pipeline(False).xread(streams, 1, 0).execute()[0]"
+WATCHED = "((pipe := client.pipeline()).watch('other'), pipe.xread(streams, count=1, block=0))[1]"
 
 
 def kill_and_resume(attempts, server, read):
@@ -46,7 +47,7 @@ def kill_and_resume(attempts, server, read):
     return *second.communicate(), second.returncode
 
 
-@pytest.mark.parametrize("read", [PLAIN, "asyncio.run(read())"], ids=["plain", "asyncio"])
+@pytest.mark.parametrize("read", [PLAIN, "asyncio.run(read())", WATCHED], ids=["plain", "asyncio", "watched"])
 def test_the_resume_gets_that_entry(attempts, cache, read):  # noqa: F811
     stdout, stderr, code = kill_and_resume(attempts, cache, read)
     assert (stdout, code) == ("first\n", 0), stderr

@@ -76,7 +76,8 @@ class Wait:
         return ids
 
     def _queries(self) -> Iterator[tuple[Any, ...]]:
-        return (("XREVRANGE", key, "+", "-", "COUNT", 1) for key in open_ends(self._args).values())
+        """A command's name in bytes has no response callback, which the script may have replaced."""
+        return ((b"XREVRANGE", key, "+", "-", "COUNT", 1) for key in open_ends(self._args).values())
 
     def _with(self, ids: tuple[Any, ...]) -> list[Any]:
         args = [*self._args[0].split(), *self._args[1:]]
