@@ -6,15 +6,22 @@ from unittest.mock import Mock
 
 import pytest
 
+from lookahead.core import breaks
 from lookahead.core.messages import Granted, Part
-from lookahead.script.boundary import stalls
+from lookahead.script.boundary import slot_waits, stalls
 from lookahead.script.boundary.slot_waits import SlotWaits
 from lookahead.script.threads.strands import Strand
+from lookahead.transport import bridge, places
 
 
 def over(link, **more):
     steps = Mock(detached=False, **{"strands.current.return_value": Strand(0)})
     return SimpleNamespace(link=link, is_local=False, may_hold_up=True, steps=steps, **more)
+
+
+@pytest.fixture(autouse=True)
+def _no_break_yet(monkeypatch):
+    monkeypatch.setattr(breaks, "ended_at", float("-inf"))
 
 
 @pytest.fixture(params=[0, 7], ids=["calm", "after a stall"])
@@ -78,3 +85,32 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
 
     link = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({}))  # Another thread has a call in flight.
     assert stalls.outwait(over(link), 1e5, lambda more: more == 7)
+
+
+@pytest.mark.parametrize("left_at", [float("inf"), 116.0], ids=["still waiting", "sent"])
+def test_a_timer_leaves_out_a_stall_and_then_a_wait_for_a_slot(monkeypatch, left_at):
+    """It is set for 4 s at 100. A new gateway hears of its call at 110, and the server never answers."""
+
+    def wait(*_):
+        clock[0] = now = max(clock[0], 110.0)
+        ages = now - 110, now - left_at if now >= left_at else float("-inf"), float("-inf")
+        for key, inbox in link.inboxes.items():
+            inbox.append(Part(key, 0, b"%f\ncall %f %f %f" % (max(0, 114 - now), *ages), True))
+
+    clock = [100.0]
+    for module in stalls, slot_waits:
+        monkeypatch.setattr(module, "monotonic", lambda: clock[0])
+    monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
+    gateway = over(link := Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({"call"})))
+    link.slot_waits.begin(gateway.steps.strands.current(), "call")
+    clock[0] += 4
+    while clock[0] < 200 and (owed := stalls.time_owed(gateway, 4, 100.0, None)):
+        clock[0] += owed
+    assert clock[0] == pytest.approx(left_at + 4, abs=0.1) if left_at < 200 else clock[0] >= 200
+
+
+def test_aiohttps_total_leaves_out_the_waits_at_an_earlier_gateway_too(monkeypatch):
+    (watch := places.Watch()).own.append(SimpleNamespace(key="call"))
+    monkeypatch.setattr(bridge, "delay_of", lambda *_: 4.0)
+    breaks.ended_at = watch.began + 8
+    assert watch.delay() == pytest.approx(12)

@@ -6,6 +6,7 @@ import math
 from collections import deque
 from time import monotonic
 
+from lookahead.core import breaks
 from lookahead.core.messages import LEAST_DELAY
 
 TYPE_CHECKING = False
@@ -58,6 +59,11 @@ class Watch:
         return bool(self.own) and self.own[-1].left_at == math.inf
 
     def delay(self) -> float:
+        """Its waits at a gateway come on top of all its time before the last stall or move."""
+        waited = self._waited()
+        return waited and waited + max(0.0, breaks.ended_at - self.began)
+
+    def _waited(self) -> float:
         from lookahead.transport.bridge import delay_of
 
         pooled = (self.connected or monotonic()) - self.began

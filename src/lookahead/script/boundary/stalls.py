@@ -15,6 +15,7 @@ from contextlib import contextmanager, suppress
 from itertools import count
 from time import monotonic
 
+from lookahead.core import breaks
 from lookahead.core.identity import OF_PROCESS
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, LEAST_DELAY, Call, Leave, Need, Part
@@ -184,8 +185,13 @@ class Timer:
         calls = self._calls if self._jobs is None else slot_waits.ahead_in_pool(self._calls, self._timed, self._jobs)
         deciding = [call for call in self._awaited if call.ended == _NEVER] or self._calls
         workers = self._question.other_calls if self._question else []
-        lag = slot_waits.lag(calls, self._setter) if self._setter and self._is_whole else 0.0
-        queued = slot_waits.time_owed(self._seconds, self._since, calls + workers, workers or deciding, lag)
+        if stalled:
+            breaks.ended_at = max(breaks.ended_at, monotonic() - max(0.0, self._seconds - stalled))
+        # A break starts it again, and a new gateway knows only of the waits since.
+        since = max(self._since, breaks.ended_at) if self.through_stalls else self._since
+        is_unbroken = self._is_whole and since == self._since
+        lag = slot_waits.lag(calls, self._setter) if self._setter and is_unbroken else 0.0
+        queued = slot_waits.time_owed(self._seconds, since, calls + workers, workers or deciding, lag)
         owed = max(self._owed, stalled, queued if queued and self._is_held_by(calls, bool(workers)) else 0.0)
         if not owed:
             _went_off_at = monotonic()
