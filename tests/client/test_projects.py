@@ -266,6 +266,13 @@ def test_data_that_is_named_by_a_pattern_from_above_or_as_a_namesake_is_shipped(
     assert folder.pack("scripts/a.py").script == ("scripts/a.py" if is_whole else "a.py")
 
 
+@pytest.mark.parametrize("text", ["*.md", "%s.md", "../data/a.txt"])
+def test_from_its_own_folder_a_script_starts_there_whatever_its_patterns_match_at_the_top(write, monkeypatch, text):
+    write({"pyproject.toml": PYPROJECT.format(""), "README.md": "", "data/a.txt": "", "scripts/a.py": repr(text)})
+    monkeypatch.chdir("scripts")
+    assert folder.pack("a.py").script == "a.py"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running the script would find that path")
 def test_data_that_a_script_only_finds_by_walking_is_shipped(write):
     write({"pyproject.toml": PYPROJECT.format(""), "data/a.txt": "", "scripts/a.py": "import os\nlist(os.walk('.'))"})

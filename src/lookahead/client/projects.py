@@ -185,10 +185,13 @@ def _of_script(script: str, args: Sequence[str], use_project: bool | None) -> It
     paths = {text.partition("=")[2] if text.startswith("-") else text for text in (*texts, *args)}
     is_top = found.root == alone.root
     needs_packages = not has_block and bool(imported - sys.stdlib_module_names - {"lookahead"} or imported & _INDIRECT)
-    beside, at_top, here = _named_in(alone.root, paths), _named_in(found.root, paths), os.getcwd()
-    # Python finds a relative path in the working folder, whatever else has that name.
-    elsewhere = at_top if here == found.root and not is_top else at_top - beside
-    names_data = (elsewhere and not (beside and here == alone.root)) or _leads_up(alone.root, found.root, paths)
+    if (here := os.getcwd()) == found.root and not is_top:  # Python looks there, whatever lies beside the script.
+        names_data = any(_may_find(here, path) for path in _relative(paths))
+    else:
+        beside = _named_in(alone.root, paths)
+        # From its own folder, Python would find only the files beside it.
+        names_data = bool(_named_in(found.root, paths) - beside) and not (beside and here == alone.root)
+    names_data = names_data or (here != alone.root and _leads_up(alone.root, found.root, paths))
     if own or names_data or (needs_packages and (is_top or found.declarations() is None)):
         yield whole
         if is_top:
@@ -227,8 +230,13 @@ def _has_module(folder: str, name: str) -> bool:
 
 def _named_in(folder: str, texts: set[str]) -> set[str]:
     """Those of these that are the relative path of data in the folder."""
-    paths = (text for text in texts if 0 < len(text) < _LONGEST_PATH and text.strip("./") and text[0] != "/")
-    return {path for path in paths if not path.startswith("../") and _may_find(folder, path)}
+    return {path for path in _relative(texts) if os.path.exists(os.path.join(folder, path))}
+
+
+def _relative(texts: set[str]) -> Iterator[str]:
+    """Those of these that could be a path below a folder."""
+    paths = (text for text in texts if len(text) < _LONGEST_PATH and text.strip("./"))
+    return (path for path in paths if not path.startswith(("/", "../")))
 
 
 def _leads_up(folder: str, top: str, texts: set[str]) -> bool:
@@ -236,7 +244,7 @@ def _leads_up(folder: str, top: str, texts: set[str]) -> bool:
     upward = (text.lstrip("/") for text in texts if len(text) < _LONGEST_PATH and text.lstrip("/").startswith("../"))
     paths = (os.path.normpath(os.path.join(folder, text)) for text in upward)
     outside = (path for path in paths if path.startswith(f"{top}/") and not f"{path}/".startswith(f"{folder}/"))
-    return bool(_named_in(top, {os.path.relpath(path, top) for path in outside}))
+    return any(_may_find(top, os.path.relpath(path, top)) for path in outside)
 
 
 def _may_find(folder: str, path: str) -> bool:
