@@ -43,6 +43,7 @@ def owners():
 FIRST = "builtins os socket threading time warnings".split()
 for name in MODULES:
     importlib.import_module(name)
+open(__file__, "rb", buffering=0).close()  # The hooks for such files wait for the first.
 found = {}
 for owner, members in owners():
     for name, value in list(members.items()):

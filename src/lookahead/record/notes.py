@@ -35,6 +35,7 @@ WAKE = _kind(91, "key time")  # When a thread ended a wait, or the main thread s
 # What the script has learnt.
 SEEN = _kind(1, "key errno value", repeats=0)  # It looked so many more times in a row, and saw the same.
 READ = _kind(28, "handle number digests")  # What a read gave of a file that had changed since it was opened.
+GOT = _kind(55, "handle use value")  # The same for another use, by scope, strand and count. A seek gives an offset.
 KEPT = _kind(7, "version how detail")  # Where its content is: see `DATA`.
 CHUNK = _kind(8, "digest pieces")
 FULL = _kind(26)  # There is no room for more of what the script learns.
@@ -54,6 +55,7 @@ CLOSED = _kind(4, "handle path inode size time *checksums")  # A file that was w
 MARK = _kind(5, "key updates")  # The fields of an `Update` for each open file that has changed.
 # Beside threads, something else has changed its file to this version, after so many of the script's uses of it.
 CHANGED = _kind(54, "handle uses version")
+STARTS_AT = _kind(56, "handle size")  # Beside threads, its file was shortened before it had appended anything.
 RESUMED = _kind(23, handle=None)  # The attempt goes on with a file that an earlier one had opened, and may have closed.
 LINKED = _kind(47, "handle path")  # The path by which it was opened has led to this one.
 OTHERS = _kind(36, "path inode start end number")  # Others have appended these bytes while the run was down.

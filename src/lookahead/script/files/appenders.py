@@ -111,6 +111,10 @@ class Appenders:
             return max(self._counts[handle.number] - handle.total_at_mark - handle.matched, 0)
         return None
 
+    def is_level(self, handle: Handle) -> bool:
+        """Whether replay has appended as many bytes through it as the run had."""
+        return handle.total >= self._counts.get(handle.number, 0)
+
     def check_matches(self, handle: Handle, has_rebooted: bool) -> None:
         """Park if replay has found more of its bytes in the file than the run had appended."""
         recorder, own = self._recorder, self._counts.get(handle.number, 0) - handle.total_at_mark

@@ -2,7 +2,8 @@
 
 Replay's scratch file has only the script's own writes. So after such a change each read's bytes are noted, until the
 next mark notes the whole file. Beside threads there are no marks. There any thread's next step notes the file, with
-the number of the script's uses of it so far, and replay shows that version before the next use.
+the number of the script's uses of it so far, and replay shows that version before the next use. A file that is open
+for appending is never noted whole, so all its later reads are.
 """
 
 from __future__ import annotations
@@ -14,7 +15,6 @@ from _weakref import ref
 from functools import partial
 
 from lookahead.record import notes
-from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -22,76 +22,60 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.files.handle import Handle
-    from lookahead.script.files.operations import Operations
+    from lookahead.script.files.uses import Uses
 
 
 class Watch:
     """It takes the place of a raw file's methods, without keeping that file alive."""
 
-    def __init__(self, operations: Operations, handle: Handle, file: Any, is_on: Callable[[], bool]) -> None:
-        self._operations, self._handle, self._is_on, self._count = operations, handle, is_on, 0
+    def __init__(self, uses: Uses, handle: Handle, file: Any) -> None:
+        self._uses, self._operations, self._handle, self._count = uses, uses.operations, handle, 0
         self._file: Callable[[], Any] = ref(file)
-        self._fd = FileIO.fileno(file)
-        handle.own_stamp = self._stamp()
+        self._fd, handle.is_watched = FileIO.fileno(file), True
         for name in "write", "truncate":
-            setattr(file, name, partial(self._use, self._change, name, vars(file).get(name)))
-        for name, method in ("readinto", self._readinto), ("readall", self._readall), ("seek", self._seek):
-            setattr(file, name, partial(self._use, method))
+            setattr(file, name, partial(self._change, name, vars(file).get(name)))
+        file.readinto, file.readall = (
+            partial(uses.count, handle, self._readinto),
+            partial(uses.count, handle, self._all),
+        )
+        file.seek = self._seek
 
-    def _use(self, method: Callable[..., Any], /, *args: Any) -> Any:
-        handle, operations = self._handle, self._operations
-        handle.is_in_use = True
-        try:
-            if handle.uses in operations.earlier.edits.get(handle.number, ()) and self._is_on():
-                with operations.recorder.lock, operations.recorder.quiet:
-                    operations.handles.pass_edit(handle)
-            handle.uses += 1
-            return method(*args)
-        finally:
-            handle.is_in_use = False
+    def _change(self, name: str, hook: Callable[..., Any] | None, /, *args: Any) -> Any:
+        return self._uses.change(self._handle, self._fd, hook or partial(getattr(FileIO, name), self._file()), *args)
 
     def _seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         """The collector clears weak references before a buffer's last flush."""
         file = self._file()
-        return posix.lseek(self._fd, offset, whence) if file is None else FileIO.seek(file, offset, whence)
-
-    def _stamp(self) -> tuple[int, ...]:
-        return raw.stamp(raw.status(self._fd))
-
-    def _change(self, name: str, hook: Callable[..., Any] | None, /, *args: Any) -> Any:
-        if is_on := self._is_on():
-            self._handle.compare(self._stamp())
-        try:
-            return hook(*args) if hook else getattr(FileIO, name)(self._file(), *args)
-        finally:
-            if is_on:
-                self._handle.own_stamp = self._stamp()
+        act = partial(posix.lseek, self._fd) if file is None else partial(FileIO.seek, file)
+        return self._uses.seek(self._handle, self._fd, act, offset, whence)
 
     def _readinto(self, buffer: Any) -> int | None:
-        if (data := self._recall()) is not None:
+        if (data := self._recall(len(buffer))) is not None:
             memoryview(buffer).cast("B")[: len(data)] = data
             return len(data)
         size = FileIO.readinto(self._file(), buffer)
-        self._note(memoryview(buffer).cast("B")[:size])
+        if self._uses.has_changed(self._handle, self._fd):
+            self._note(memoryview(buffer).cast("B")[:size])
         return size
 
-    def _readall(self) -> bytes:
-        if (data := self._recall()) is None:
-            self._note(data := FileIO.readall(self._file()))
+    def _all(self) -> bytes:
+        if (data := self._recall(-1)) is None:
+            data = FileIO.readall(self._file())
+            if self._uses.has_changed(self._handle, self._fd):
+                self._note(data)
         return data
 
-    def _recall(self) -> bytes | None:
+    def _recall(self, size: int) -> bytes | None:
         self._count += 1
         digests = self._operations.earlier.reads.get(self._handle.number, {}).pop(self._count, None)
-        if digests is None:
+        if digests is not None:
+            data, self._handle.has_recalled = b"".join(self._operations.contents.load(digests)), True
+        elif path := self._uses.before_new(self._handle):
+            self._note(data := self._uses.read_by_name(path, self._fd, size))
+        else:
             return None
-        data = b"".join(self._operations.contents.load(digests))
         posix.lseek(self._fd, len(data), os.SEEK_CUR)
         return data
 
     def _note(self, data: bytes | memoryview) -> None:
-        handle, recorder = self._handle, self._operations.recorder
-        if self._is_on() and handle.compare(self._stamp()):
-            with recorder.lock:
-                digests = self._operations.contents.store([bytes(data)] if data else [])[0]
-                recorder.add(notes.READ, handle.number, self._count, digests)
+        self._uses.note(notes.READ, self._handle, self._count, data)

@@ -18,12 +18,12 @@ if TYPE_CHECKING:
 _MAP_FIXED = 0x10
 
 
-def of(fd: int) -> list[tuple[int, int, int]]:
-    """The address, length and offset of each mapping through which this file can be changed."""
+def of(fd: int, writes: bool = True) -> list[tuple[int, int, int]]:
+    """The address, length and offset of each shared mapping of this file that `writes`, or of each that does not."""
     inode, found = str(posix.fstat(fd).st_ino), []
     with suppress(OSError), io.open("/proc/self/maps") as maps:
         for addresses, rights, offset, _, mapped, *_ in map(str.split, maps):
-            if mapped == inode and rights[1::2] == "ws":
+            if mapped == inode and rights[1::2] == ("ws" if writes else "-s"):
                 start, end = (int(address, 16) for address in addresses.split("-"))
                 found.append((start, end - start, int(offset, 16)))
     return found
@@ -50,12 +50,12 @@ def lies_between(real: Iterable[bytes], early: Iterable[bytes], late: Iterable[b
     return True
 
 
-def move(old: int, new: int) -> None:
+def move(old: int, new: int, writes: bool) -> None:
     """Put another file behind those mappings."""
     import ctypes
     import mmap
 
     libc = ctypes.CDLL(None)
     libc.mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
-    for start, length, offset in of(old):
-        libc.mmap(start, length, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED, new, offset)
+    for start, length, offset in of(old, writes):
+        libc.mmap(start, length, mmap.PROT_READ | mmap.PROT_WRITE * writes, mmap.MAP_SHARED | _MAP_FIXED, new, offset)

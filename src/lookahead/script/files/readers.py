@@ -9,28 +9,33 @@ import os
 import posix
 from _io import FileIO
 from _weakref import ref
+from functools import partial
 
 from lookahead.record import notes
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
     from typing import Any
 
     from lookahead.script.files.handle import Handle
-    from lookahead.script.files.operations import Operations
+    from lookahead.script.files.uses import Uses
 
 
 class Reader:
-    """It takes the place of a raw file's two methods. That makes a cycle, but the file's buffer closes it."""
+    """It takes the place of a raw file's methods. That makes a cycle, but the file's buffer closes it."""
 
-    __slots__ = ("_count", "_handle", "_is_on", "_operations", "_raw")
+    __slots__ = ("_count", "_handle", "_operations", "_raw", "_uses")
 
-    def __init__(self, operations: Operations, handle: Handle, raw: Any, is_on: Callable[[], bool]) -> None:
-        self._operations, self._handle, self._is_on, self._count = operations, handle, is_on, 0
-        self._raw = raw
+    def __init__(self, uses: Uses, handle: Handle, raw: Any) -> None:
+        self._uses, self._operations, self._handle, self._count = uses, uses.operations, handle, 0
+        self._raw, raw.seek = raw, self._seek
         raw.readinto, raw.readall, handle.notes_reads = self._readinto, self._readall, True
         handle.reader = (raw.fileno(), ref(raw)) if raw.closefd else None
+
+    def _seek(self, *args: int) -> int:
+        if args[1:] == (os.SEEK_SET,):
+            return FileIO.seek(self._raw, *args)
+        return self._uses.seek(self._handle, self._raw.fileno(), partial(FileIO.seek, self._raw), *args)
 
     def _readinto(self, buffer: Any) -> int | None:
         if (data := self._recall()) is not None:
@@ -50,16 +55,13 @@ class Reader:
         return data
 
     def _has_changed(self) -> bool:
-        handle, found = self._handle, posix.fstat(self._raw.fileno())
-        return (found.st_size, found.st_mtime_ns) != handle.seen and handle.scratch < 0 and self._is_on()
+        return self._uses.has_changed(self._handle, self._raw.fileno())
 
     def _recall(self) -> bytes | None:
         self._count += 1
         operations, handle = self._operations, self._handle
         if not (noted := operations.earlier.reads.get(handle.number)):
-            if handle.scratch >= 0 and self._is_on() and self._is_new():
-                with operations.recorder.lock, operations.recorder.quiet:
-                    operations.handles.read_on(handle)
+            self._uses.before_new(handle)
             return None
         if (digests := noted.pop(self._count, None)) is None:
             return None
@@ -70,17 +72,5 @@ class Reader:
                 operations.handles.read_on(handle)
         return data
 
-    def _is_new(self) -> bool:
-        """Whether the file has been open since before the last step, and the record has nothing after this read."""
-        operations, handle = self._operations, self._handle
-        recorder = operations.recorder
-        if recorder.is_behind() or handle.opened_at == recorder.key() or not recorder.is_alone():
-            return False
-        is_ahead = operations.handles.is_written(handle.path) and operations.handles.have_unnoted_appends()
-        return not (is_ahead or any(recorder.short(handle.path) in key for key, _ in operations.earlier.passed_by()))
-
     def _note(self, data: bytes) -> None:
-        recorder = self._operations.recorder
-        with recorder.lock:
-            digests = self._operations.contents.store([data] if data else [])[0]
-            recorder.add(notes.READ, self._handle.number, self._count, digests)
+        self._uses.note(notes.READ, self._handle, self._count, data)

@@ -66,6 +66,7 @@ class Undo:
     def take_back(self) -> list[tuple[str, int, int]]:
         """Returns the paths that have come back as other files, with their old and new inodes."""
         inodes: dict[str, int] = {}
+        names: dict[object, str] = {}  # By stamp: the first name under which a file has come back.
         for step in reversed(self._steps):
             how, path, time, detail = step.how, step.path, step.time, step.detail
             with suppress(FileNotFoundError):
@@ -86,7 +87,11 @@ class Undo:
 
                     images.load(path, b"".join(sealed.read(detail)))
                 elif how == COPIED or (how == SPARED and not os.path.lexists(path)):
-                    _bring_back(path, step.mode, time, detail)
+                    twin = names.setdefault((step.inode, step.size, time), path) if step.inode else path
+                    if twin != path and stat.S_ISREG(step.mode) and os.path.isfile(twin) and not os.path.lexists(path):
+                        posix.link(twin, path)
+                    else:
+                        _bring_back(path, step.mode, time, detail)
                     inodes[path] = step.inode
         found = [(path, old, sum(raw.stamp(raw.status(path))[:1])) for path, old in inodes.items()]
         return [(path, old, new) for path, old, new in found if old != new]

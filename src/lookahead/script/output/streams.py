@@ -252,6 +252,8 @@ class Streams:
         if self._hooked and (handle := files.handles.by_fd.get(fd)) and files.stand_ins.is_recording():
             leases.before_write(files.recorder, handle)
             self._taps.before_unbuffered(handle, data)
+            if fd > 2:
+                return int(files.stand_ins.uses.change(handle, fd, plain_write, fd, data))
         if fd not in (1, 2) or not self._hooked:
             return plain_write(fd, data)
         count: int = self._write_raw(partial(plain_write, fd), fd, data, is_direct=True)

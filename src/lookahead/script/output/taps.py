@@ -133,7 +133,7 @@ class Taps:
         try:
             if (checkpoints := files.operations.checkpoints) and handle.is_rebuilt and files.stand_ins.is_on:
                 return checkpoints.write(handle, partial(_PLAIN[FileIO], file), data)
-            return _PLAIN[FileIO](file, data)
+            return files.stand_ins.uses.change(handle, file.fileno(), _PLAIN[FileIO], file, data)
         except OSError as error:
             if files.stand_ins.is_on:
                 room.after_failure(files.recorder, handle, error)
