@@ -62,7 +62,7 @@ LOG.write_text("new")
 "CRASH" in os.environ and __import__("posix").kill(os.getpid(), 9)
 print(os.pread(fd, 9, 0))
 """
-    attempts.write(HEAD + source)
+    attempts.write(HEAD + THREAD + source)
     attempts.crash()
     assert attempts.finish() == "b'new'\n"
 
