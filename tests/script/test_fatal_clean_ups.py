@@ -44,6 +44,23 @@ def test_the_jobs_that_it_had_cancelled_are_run(attempts, name):
     assert attempts.notes() == [*"0123"]
 
 
+def test_jobs_that_a_break_had_cancelled_do_not_start_while_replay_is_on_its_way_there(attempts):
+    source = """
+import posix
+for n in pool.map(work, range(4)):
+    has_begun.wait()
+    until = posix.times().elapsed + 4 * (not IS_BAD)
+    while posix.times().elapsed < until:
+        pass
+    break
+may_end.set(), bad(), pool.shutdown()
+"""
+    attempts.write(HEAD + JOBS + source)
+    assert attempts.run(env=BAD).code == 1
+    attempts.finish()
+    assert attempts.notes() == ["0", "1"]
+
+
 COMMAND = 'COMMAND = "sh", "-c", "test -e ends || exec sleep 600"\n'
 KILLS = {
     "Popen": """

@@ -84,6 +84,15 @@ def test_the_rows_that_a_failed_statement_had_committed_are_not_written_again(at
     assert rows(attempts)[-1] == 2
 
 
+def test_nor_are_those_in_an_attached_database(attempts):
+    source = """
+db.execute("attach 'more.db' as more"), db.execute("create table more.u (n check (n < 9))")
+db.execute("insert or fail into u values (1), (?)", [n])
+"""
+    failed(attempts, source, isolation=None)
+    assert attempts.run(env=GOOD).code == 75
+
+
 def test_a_failure_that_left_nothing_is_forgotten_after_many_commits(attempts):
     failed(attempts, "for one in *[1] * 40, n:\n    db.execute(INSERT, [one])", isolation=None)
     attempts.finish(env=GOOD)
