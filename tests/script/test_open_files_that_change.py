@@ -155,3 +155,17 @@ crash(), print(text)
     attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.finish() == "xxx\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing leads from an inode to its other names")
+def test_a_removed_name_of_a_file_that_has_another_comes_back_as_that_file(attempts):
+    source = f"""
+LOG.write_text("1")
+with tempfile.TemporaryDirectory(dir=".") as folder:
+    os.link(LOG, f"{{folder}}/b"), tool(note)(1), {STOP}
+    Path(folder, "b").write_text("2"), print(LOG.read_text())
+"""
+    attempts.write(HEAD + source)
+    attempts.run(env={"CRASH": ""})
+    outcome = attempts.run()
+    assert outcome.code == 75 or outcome.stdout == "2\n"
