@@ -46,6 +46,33 @@ def test_a_childs_output_goes_where_it_did_on_a_resume_too(attempts):
     assert attempts.finish() == "from the child\n''\n"
 
 
+def test_a_resume_can_read_what_it_has_captured_before_it_waits(attempts):
+    source = """
+(reader, writer), saved = os.pipe(), os.dup(1)
+os.dup2(writer, 1), os.close(writer)
+child = Popen(["echo", "captured"])
+os.dup2(saved, 1)
+text = open(reader).read()
+child.wait(), tool(note)(text.strip()), crash(), print(repr(text))
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.finish() == "'captured\\n'\n"
+
+
+def test_a_command_leaves_the_scripts_lock_on_its_output(scripts, tmp_path):
+    source = """
+import fcntl
+fcntl.lockf(1, fcntl.LOCK_EX)
+subprocess.run("true")
+tries = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+print(subprocess.run([sys.executable, "-c", tries, sys.argv[1]], capture_output=True).returncode)
+"""
+    with open(path := tmp_path / "output", "w") as output:
+        scripts.ahead(scripts.write(HEAD + source), path, stdout=output)
+    assert path.read_text() == "1\n"
+
+
 def test_a_script_can_print_through_tee(scripts):
     source = """
 tee = Popen(["sh", "-c", "ulimit -f 99; exec tee log"], stdin=PIPE)

@@ -14,10 +14,12 @@ from contextlib import suppress
 from os import close as _close
 from os import closerange as _closerange
 from os import fstat
+from stat import S_ISFIFO, S_ISREG
 
 _ROOM = 64
 _LOWEST = max(3, min(os.sysconf("SC_OPEN_MAX"), 1024) - _ROOM)
 _kept: dict[int, tuple[int, int]] = {}
+_of_files: dict[tuple[int, int], int] = {}
 os.register_at_fork(after_in_child=_kept.clear)  # A child's copies are its own to close.
 
 
@@ -38,8 +40,32 @@ def keep(fd: int, is_one_of_many: bool = False) -> int:
 
 
 def copy(fd: int) -> int:
-    """Return a descriptor of our own for what this one of the script's is now. Close that with `release`."""
-    return keep(posix.dup(fd), is_one_of_many=True)
+    """Return a descriptor of our own for what this one of the script's is now. Then `release_copy` it.
+
+    A file has one copy, which stays open, since to close it would drop the script's `lockf` locks.
+    """
+    if (known := _of_files.get(identity := _identity(fd))) is not None:
+        return known
+    high = fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, min(os.sysconf("SC_OPEN_MAX"), 1024) // 2)
+    _kept[high] = identity
+    if S_ISREG(fstat(high).st_mode):
+        _of_files[identity] = high
+    return high
+
+
+def release_copy(fd: int) -> None:
+    if fd not in _of_files.values():
+        release(fd)
+
+
+def is_read_by_script(fd: int) -> bool:
+    """Whether this is a pipe of which the script has the other end."""
+    for other in map(int, posix.listdir("/dev/fd")) if S_ISFIFO(fstat(fd).st_mode) else ():
+        with suppress(OSError):
+            reads = fcntl.fcntl(other, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+            if reads and other not in _kept and _identity(other) == _identity(fd):
+                return True
+    return False
 
 
 def release(fd: int) -> None:

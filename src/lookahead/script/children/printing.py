@@ -5,10 +5,12 @@ from __future__ import annotations
 import os
 import posix
 from collections import deque
+from contextlib import suppress
 from functools import partial
 
 from lookahead.process import descriptors
-from lookahead.process.threads import RLock
+from lookahead.process.origin import start_relay
+from lookahead.process.threads import RLock, wait_for_events
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
     from lookahead.script.children.parts import Commands
     from lookahead.script.children.relay import Relay
     from lookahead.script.replay.tool_call import ToolCall
+
+_SENT, _LOOK_SECONDS = -1, 0.01  # The first is in place of a piece's target.
 
 
 class Printing:
@@ -94,14 +98,33 @@ class Printing:
         try:
             same = next((one for one in self._targets if os.path.samestat(posix.fstat(one), posix.fstat(fd))), None)
             self._targets.add(target := same or descriptors.copy(fd))
+            if not same and descriptors.is_read_by_script(target):
+                with self._parts.steps.quiet:
+                    start_relay(self._send_once_replaced, fd, target)
         except OSError:  # There is no such stream, or no room for another descriptor.
             return fd
         return target
 
+    def _send_once_replaced(self, fd: int, target: int) -> None:
+        """A script that has captured its own output may read that pipe to its end before it waits for the child."""
+        with self._parts.steps.quiet, suppress(OSError):
+            pipe = posix.fstat(target)
+            with suppress(OSError):
+                while target in self._targets and os.path.samestat(pipe, posix.fstat(fd)):
+                    wait_for_events({}, _LOOK_SECONDS)
+            with self._lock:
+                if target in self._targets and os.path.samestat(pipe, posix.fstat(target)):
+                    data = b"".join(piece[3] for piece in self._due if piece[-1] == target)
+                    self._due = deque((*one[:4], _SENT if one[-1] == target else one[-1]) for one in self._due)
+                    try:
+                        self._parts.streams.send(target, data)
+                    finally:
+                        self._drop_targets()
+
     def _drop_targets(self) -> None:
         for target in self._targets - {piece[-1] for piece in self._due}:
             self._targets.remove(target)
-            descriptors.release(target)
+            descriptors.release_copy(target)
 
     def catch_up(self, owner: int | None = None, everything: bool = False) -> None:
         """Call before the script prints, or once it has waited for the process `owner`."""
@@ -115,7 +138,8 @@ class Printing:
                     fd, size, whose, data, target = piece
                     if everything or whose == owner or size <= streams.sizes[fd]:
                         streams.pass_on(fd, data, is_sent=True)
-                        streams.send(target, data)
+                        if target != _SENT:
+                            streams.send(target, data)
                     else:
                         self._due.append(piece)
                 self._drop_targets()
