@@ -61,6 +61,16 @@ def test_a_look_stands_once_the_scripts_own_work_has_gone_on(attempts, name):
     assert attempts.finish() == seen + "\n"
 
 
+def test_an_input_can_be_supplied_though_a_database_was_made_after_the_look(attempts):
+    attempts.write(
+        HEAD
+        + "seen = os.path.exists('db'), os.path.exists('input')\nsqlite3.connect('db')\nassert seen[1]\nprint(seen)"
+    )
+    assert attempts.run().code == 1
+    (attempts.cwd / "input").touch()
+    assert attempts.finish() == "(False, True)\n"
+
+
 @OPEN
 def test_a_look_stands_once_c_code_has_changed_the_file(attempts):
     crash(attempts, "seen = os.path.exists('f'); __import__('io').FileIO('f', 'w').close()")

@@ -40,6 +40,7 @@ KEPT = _kind(7, "version how detail")  # Where its content is: see `DATA`.
 CHUNK = _kind(8, "digest pieces")
 FULL = _kind(26)  # There is no room for more of what the script learns.
 SHOWN = _kind(40)  # What the run has printed or written, which cannot be taken back, may depend on all it had seen.
+OUTDATED = _kind(80, "path")  # SQLite is about to make it, so the earlier looks at it cannot be made again.
 
 # What it has changed.
 BEGUN = _kind(2, "key before time", file_time=0)  # It is about to. `file_time` is by the clock that stamps files.

@@ -58,7 +58,7 @@ class Trimmer:
         saved = _without_failure(self._without_marker(self._without_clean_up(_without_last_exits(saved))))
         self._older += saved
         last = _last_index(saved, *_ACTS)
-        return saved[: last + 1] + [note for note in saved[last + 1 :] if note.kind != notes.SEEN]
+        return saved[: last + 1] + _without_looks(saved[last + 1 :])
 
     def _without_stopped_closes(self, saved: list[Note]) -> list[Note]:
         """Replay goes on with a file that a stop made another thread close, unless that file has since been moved."""
@@ -153,6 +153,14 @@ class Trimmer:
         if not (is_small and is_last and (source is None or self._attempt in self._died_again)):
             return saved
         return saved[:tail] + [note for note in saved[tail:] if note.kind not in _KEYED or note.key[PATH] != path]
+
+
+def _without_looks(saved: list[Note]) -> list[Note]:
+    """Those at a database stay if the script went on to make it."""
+    made = {note.path: at for at, note in enumerate(saved) if note.kind == notes.OUTDATED}
+    looks = {at: note.key[PATH : PATH + 1] for at, note in enumerate(saved) if note.kind == notes.SEEN}
+    gone = {at for at, path in looks.items() if not (path and at < made.get(path[0], 0))}
+    return [note for at, note in enumerate(saved) if at not in gone]
 
 
 def _without_failure(saved: list[Note]) -> list[Note]:
