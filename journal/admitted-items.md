@@ -60,7 +60,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | cluster 22, 23, 48 (upload), 54, 55, 57 | Tokens outlast rotation; old data; uploads; false usage; join tokens; root | within the brief | Reasons in journal/security-limits.md |
 | cluster 26 | A paused runner's late write | not repeated | A probe parked; tests/faults/test_late_nodes.py; journal/late-writes.md |
 | cluster 27 | A paused gateway's late request | open | Repeats only a read. xfail in tests/transport/test_upstream.py; README; journal/late-writes.md |
-| cluster 39 | Waits behind guesses, cancellable | open: 7 seat waits of 0.10 to 0.21 s in 317 runs | journal/limits-of-quotas.md |
+| cluster 39 | Waits behind guesses, cancellable | open: 6 waits of 0.10 to 0.18 s in 236 runs | journal/limits-of-quotas.md |
 | cluster 41 | Unwatched call passes quota | open | journal/limits-of-quotas.md |
 | cluster 42, 43; leads, quota | | not tried | |
 | cluster 45 | A repeated id with other data; rows of totals | fixed | [repeated_submit_ignores_other_data](bugs/repeated_submit_ignores_other_data.md), [totals_row_runs_as_data](bugs/totals_row_runs_as_data.md) |

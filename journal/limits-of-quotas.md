@@ -20,6 +20,10 @@ A page with status 200 that says "busy" is like these: a server may give the sam
 One fault campaign under a cancellable quota of 40 had 317 runs on four crowded cores. Seven runs waited for a seat that a guess had, for 0.10 to 0.21 s,
 which is the first row. No other call waited behind a guess for over 0.1 s.
 
+Another, at `0942fb74`, had 236 runs and 18 faults. Six calls waited, for 0.10 to 0.18 s, all during a fault or within 7 s of one. They were not traced one by one.
+In a run before it, the teams were shut out of the server by mistake, and 111 calls waited, for up to 11 s. The four long waits that were looked at were side effects that the gateway had held back.
+The teams' refused connections may have been taken for strain at that server. That was not confirmed.
+
 [A patch](start-before-the-seat.patch) starts a script while the guess in its seat is being hung up on. In one shorter campaign each, 8 of 127 runs waited over 0.1 s without it,
 and 1 of 130 with it, for 0.32 s while a gateway was lost. But a script that calls at once then waits in its call, and not before its start. Two tests in `session/test_guesses.py` failed,
 one with 3 of 48 needed calls waiting, so the patch was left out.
