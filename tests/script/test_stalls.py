@@ -87,15 +87,29 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
     assert stalls.outwait(over(link), 1e5, lambda more: more == 7)
 
 
-@pytest.mark.parametrize("left_at", [float("inf"), 116.0], ids=["still waiting", "sent"])
-def test_a_timer_leaves_out_a_stall_and_then_a_wait_for_a_slot(monkeypatch, left_at):
+UNHELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks about no stall, so it knows of no move")
+
+
+@pytest.mark.parametrize(
+    ("left_at", "through_stalls"),
+    [(float("inf"), True), (116.0, True), pytest.param(116.0, False, marks=UNHELD)],
+    ids=["still waiting", "sent", "a threading.Timer that may be timing something else"],
+)
+def test_a_timer_leaves_out_a_stall_and_then_a_wait_for_a_slot(monkeypatch, left_at, through_stalls):
     """It is set for 4 s at 100. A new gateway hears of its call at 110, and the server never answers."""
 
     def wait(*_):
         clock[0] = now = max(clock[0], 110.0)
         ages = now - 110, now - left_at if now >= left_at else float("-inf"), float("-inf")
         for key, inbox in link.inboxes.items():
-            inbox.append(Part(key, 0, b"%f\ncall %f %f %f" % (max(0, 114 - now), *ages), True))
+            inbox.append(Part(key, 0, b"%f\ncall %f %f %f" % (max(0, 114 - now) * through_stalls, *ages), True))
+
+    def time_owed():
+        if through_stalls:
+            return stalls.time_owed(gateway, 4, 100.0, None)
+        timer = stalls.Timer(gateway, 4, 100.0, gateway.steps.strands.current(), None, through_stalls=False)
+        wait()
+        return timer.close()
 
     clock = [100.0]
     for module in stalls, slot_waits:
@@ -104,7 +118,7 @@ def test_a_timer_leaves_out_a_stall_and_then_a_wait_for_a_slot(monkeypatch, left
     gateway = over(link := Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({"call"})))
     link.slot_waits.begin(gateway.steps.strands.current(), "call")
     clock[0] += 4
-    while clock[0] < 200 and (owed := stalls.time_owed(gateway, 4, 100.0, None)):
+    while clock[0] < 200 and (owed := time_owed()):
         clock[0] += owed
     assert clock[0] == pytest.approx(left_at + 4, abs=0.1) if left_at < 200 else clock[0] >= 200
 
