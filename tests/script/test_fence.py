@@ -81,6 +81,11 @@ def test_a_send_after_the_last_step_is_not_repeated(run):
     assert run().code == 75 and run.heard == ["sent"]
 
 
+def test_a_send_before_the_first_step_is_not_repeated(run):
+    assert run("send_from_c()\nif 'CRASH' in os.environ: libc.kill(os.getpid(), 9)", crash="").code == -9
+    assert run().code == 75 and run.heard == ["sent"]
+
+
 @pytest.mark.parametrize("send", ["a raw socket", "C"])
 def test_a_send_can_be_allowed_once(run, attempts, send):
     assert run(SENDS[send] + "\nstop(), stop('again')", crash="").code == -9
