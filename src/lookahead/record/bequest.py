@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from lookahead.core.api import Conflict
 from lookahead.core.callers import own_name
-from lookahead.core.identity import fences_of, is_lookup_key, may_be_early
+from lookahead.core.identity import digest, fences_of, is_lookup_key, may_be_early
 from lookahead.core.messages import UNSENT, Part
 from lookahead.dialects.reader import Reader
 from lookahead.record import events, facts, inheritance, notes, private, trail, values
@@ -98,6 +98,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
     was_by_name = next(iter(earlier.inputs[facts.SECRETS_BY_NAME]), not Lacks(earlier.start.version).secrets_by_name)
     before, (written, edited, removed, filled) = earlier.heading, earlier.files()
     results = earlier.model_results()
+    inputs = earlier.inputs
     heading = Heading(
         run.id,
         request,
@@ -122,6 +123,8 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         facts.PROBE_APART.entry(any(earlier.inputs[facts.PROBE_APART])),
         *map(facts.RETRY_VARIABLES.entry, earlier.variables()),
         *(facts.RETRY_LOGGED.entry((*record, count)) for record, count in earlier.logged().items()),
+        facts.RETRY_OUTCOMES.entry(list(earlier.outcomes().items())),
+        facts.RETRY_SENT_NATIVELY.entry(any(inputs[facts.SENT_NATIVELY] + inputs[facts.RETRY_SENT_NATIVELY])),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
     rows = [part_row(part._replace(key=key), False) for key, parts in results.items() for part in parts]
@@ -199,6 +202,17 @@ class _Earlier:
         for source, text, count in self.inputs[facts.RETRY_LOGGED]:
             own[source, text] = max(own[source, text], count)
         return own
+
+    def outcomes(self) -> dict[str, list[str]]:
+        """What its clients' calls gave, by what they asked. A retry that differed has only those that it inherited."""
+        found: defaultdict[str, list[str]] = defaultdict(list)
+        for number, end in () if self.inputs[facts.RETRY_DIFFERS] else self._ends.items():
+            step = self.steps.get(number)
+            if step and step.kind == trail.CROSSING and step.name not in inheritance.UNTELLING and end.legs:
+                found[step.asked].append(digest(Leg(*end.legs[0]).outcome))
+        for asked, before in next(iter(self.inputs[facts.RETRY_OUTCOMES]), ()):
+            found[asked] += before[len(found[asked]) :]
+        return found
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""

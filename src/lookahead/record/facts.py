@@ -122,6 +122,9 @@ RETRY_ITEM = Fact("retry item")  # The fields of an `Item`.
 RETRY_CHOICE = Fact("retry choice")  # The fields of a `Choice`.
 RETRY_LOGGED = Fact("retry logged")  # The source and the text of log records that earlier runs sent, and how many.
 RETRY_CHANGED = Fact("retry changed")  # A variable, not named as a credential, that a retry was given anew.
+RETRY_OUTCOMES = Fact("retry outcomes")  # Pairs: what a client asked in the earlier runs, and its outcomes' digests.
+RETRY_DIFFERS = Fact("retry differs")  # The step at which a client had another outcome than those.
+RETRY_SENT_NATIVELY = Fact("retry native")  # Whether an earlier run is known to have sent from C code.
 RETRY_VARIABLES = Fact("retry variables")  # Digests of those that a command had, in a run that noted no context.
 CONTEXT = Family("context ")  # Of a step: a digest of what its own leaves out, such as its account or its variables.
 

@@ -22,6 +22,9 @@ LOOKUP, EFFECT, MODEL, CALL = "lookup", "effect", "model", "call"
 TAKEN, NEW, HELD = "taken", "new", "held"
 """A step has had an item's outcome, or is made afresh, or has parked the run."""
 
+UNTELLING = "subprocess", "smtplib"
+"""The crossings whose outcomes are not compared with the earlier run's. A mail server's differ each time."""
+
 FREED = "freed"
 """In place of a role: the step that parked the run has been settled. The settlement itself is spent once it is used."""
 

@@ -50,6 +50,7 @@ class Heir:
     def __init__(self, steps: Steps) -> None:
         self._steps, self._heading = steps, Heading(*steps.facts.first(facts.RETRY_HEADING))
         self.keys, self.since = frozenset(self._heading.keys), self._heading.since
+        self.may_repeat = self._heading.may_repeat
         self._written, self._edited, self._removed, self._filled = map(frozenset, self._heading[5:9])
         self._renewed: set[str] = set()  # The files that no longer hold what the earlier run wrote.
         # Those that this retry has yet to come to. A new name beside one may be that file again, as with a time in it.
@@ -73,6 +74,8 @@ class Heir:
         self._lookups = sum(item.role == LOOKUP for item in self._items)
         self._choices: dict[tuple[int, str], Choice] = {}
         self._agrees = True
+        outcomes = steps.facts.first(facts.RETRY_OUTCOMES)  # Earlier releases passed on none.
+        self._outcomes = None if outcomes is None else {asked: iter(got) for asked, got in outcomes}
         self._has_eras = any(era_of(key)[0] for key in self.keys)
         self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
         self._passed = -1  # The last side effect that it has taken.
@@ -119,6 +122,19 @@ class Heir:
         """Call before a command. Releases that noted no context did note the variables."""
         if variables in self._steps.facts.all(facts.RETRY_VARIABLES):
             self._sure.add(context)
+
+    def note_outcome(self, step: Step, outcome: bytes, is_live: bool) -> None:
+        """A client's calls are made afresh. One that gives another answer may have the script skip finished work."""
+        if self._outcomes is None or step.name in inheritance.UNTELLING:
+            return
+        with self._steps.journal.lock:
+            earlier = next(self._outcomes.get(step.asked, iter(())), None)
+            if is_live and self._owed and earlier != digest(outcome):
+                self._steps.facts.note(facts.RETRY_DIFFERS, step.number)
+            elif step.number not in self._steps.facts.all(facts.RETRY_DIFFERS):
+                return
+            self._outcomes = None
+            self._see("")
 
     def before_lookup(self, step: Step, request: Request, is_loopback: bool, has_reads: bool) -> None:
         """One that may be about a file which this retry has changed is asked afresh."""

@@ -8,7 +8,6 @@ import posix
 from _thread import get_native_id
 from _weakrefset import WeakSet
 from contextlib import suppress
-from functools import partial
 from time import monotonic
 
 from lookahead.core.identity import digest
@@ -50,7 +49,10 @@ EVENTS = {
 """The audit events that `Fence.hear` needs, and the kind of system call that follows each."""
 
 _NATIVE = "native"  # It begins the keys of the parks for what C code does.
+_ANEW = ".anew"  # It ends the key of a park in a retry's new work. Settling that allows the next key too.
+_RETRY_KEY = "retry.native"  # It covers all the sends in that work, and is never spent.
 _LOOK_SECONDS = 0.1
+_OF_SENDS = "connect to", "send to", "start a process", "write to a message queue"
 _OF_FILES = "change a file", "use /", "read the", "list the", "destroy the", "overwrite /", "rename /", "write to /"
 
 
@@ -99,10 +101,17 @@ class Fence:
         if line := self._steps.facts.first(facts.ACCEPTED):
             self._park_unless_settled("accepted a connection, whose requests replay cannot give it again", line)
         allowed = {key for key, settled in steps.settled.items() if key.startswith(_NATIVE) and not settled.done}
+        if any(key.endswith(_ANEW) for key in allowed):
+            steps.settled.allow(_RETRY_KEY)
         with steps.unrecorded:
             foreign = watch_foreign()
         self._heir = heir
-        for_retry = partial(foreign.objection_to_retry, heir.since) if heir and heir.since else None
+
+        def allows(action: str) -> bool:
+            return _key(action) in allowed or _key(action) + _ANEW in allowed
+
+        def for_retry(path: str, flags: int) -> str | None:
+            return foreign.objection_to_retry(heir.since, path, flags) if heir and heir.since else None
 
         def on_open(path: str, flags: int) -> None:
             with steps.quiet:
@@ -114,7 +123,8 @@ class Fence:
             with steps.unrecorded:
                 from lookahead.script.boundary.fence.guard import Guard
 
-                self._guard = Guard(lambda action: _key(action) in allowed, self._trapped, foreign.objection, for_retry)
+                on_retrys_open = for_retry if heir and (heir.since or self._watches_retry()) else None
+                self._guard = Guard(allows, self._trapped, foreign.objection, on_retrys_open)
         except (ImportError, OSError) as error:
             if line := self._steps.facts.first(facts.SENT_NATIVELY):
                 self._park_unless_settled(f"sent from C code, which replay cannot watch for here ({error})", line)
@@ -123,9 +133,12 @@ class Fence:
             untraced.watch_files(lambda: steps.is_resuming and not steps.is_inside(), on_open)
             what = f"loaded C code whose sends replay cannot watch for here ({{}}; {error}; allow ptrace to have that)"
             return untraced.watch(
-                lambda: steps.is_resuming, lambda name: self._park_unless_settled(what.format(name), origin.line())
+                lambda: steps.is_resuming or (self._watches_retry() and not self._is_past_retried()),
+                lambda name: self._park_unless_settled(what.format(name), origin.line()),
             )
         self.is_up = True
+        if self._watches_retry():
+            verbs.say(verbs.RETRYING)
         when_imported("multiprocessing.util", self._follow_spawns)
         if allowed:
             for key in allowed:
@@ -226,18 +239,28 @@ class Fence:
             prepare()
 
     def _free_thread(self) -> None:
-        if self.is_up and self._guard and self._guard.free(bool(self._heir and self._heir.is_past_earlier_runs)):
+        if self.is_up and self._guard and self._guard.free(self._is_past_retried()):
             self.is_up = False
             self._guard.close()
 
+    def _watches_retry(self) -> bool:
+        """Whether this is a retry in whose new work C code may repeat an earlier run's sends unasked."""
+        return bool(self._heir and not self._heir.may_repeat and not self._steps.settled.is_allowed(_RETRY_KEY))
+
+    def _is_past_retried(self) -> bool:
+        """An edit may add steps before a send, so their count tells nothing if an earlier run is known to have sent."""
+        has_sent = self._watches_retry() and self._steps.facts.first(facts.RETRY_SENT_NATIVELY)
+        return bool(self._heir and self._heir.is_past_earlier_runs and not has_sent)
+
     def _trapped(self, action: str) -> NoReturn:
         when = "in an earlier run" if self._heir else "before the crash"
+        is_new_work = self._watches_retry() and not self._steps.is_resuming and action.startswith(_OF_SENDS)
         self._steps.park(
             f"replay has come to C code that would {action}, and may have done so {when}. If that is "
             "harmless, settle it as not done. Otherwise start afresh, and do it through a library that lookahead "
             "records, or in a subprocess.",
             origin.line(),
-            _key(action),
+            _key(action) + _ANEW * is_new_work,
         )
 
     def _follow_spawns(self, util: Any) -> None:

@@ -34,6 +34,7 @@ _NO_SUCH_CALL = 9999
 _EAGER_SECONDS = 0.0002
 _ALLOCATING = {"x86_64": (9, 10, 11, 12, 14, 25, 28, 202), "aarch64": (98, 135, 214, 215, 216, 222, 226, 233)}
 """Calls for memory, locks and signal masks. A thread that makes one may be inside the allocator."""
+_SENDING = frozenset("connect sendto sendmsg sendmmsg write writev sendfile msgsnd mq_timedsend vfork".split())
 _CALL = struct.Struct("B23x7Q")
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -76,7 +77,7 @@ class Tracer:
         self._permits: Counter[int] = Counter()  # By thread. Those under 0 hold for every thread.
         self._cloning: set[int] = set()  # Each has spent a pass on `clone3`, and needs it again if that is refused.
         self._doomed: set[int] = set()  # To be trapped as soon as they have left the allocator.
-        self._is_lifted = False
+        self._is_lifted = self._is_retrying = False
         self._stragglers: set[int] = set()
         self._free: set[int] = set()  # A thread that starts after the lift counts as a straggler while any is left.
         for thread in self._threads:
@@ -153,11 +154,11 @@ class Tracer:
                 self._trap(thread)
         elif (name := self._names.get(call)) == "getsid":
             self._hear(thread, (args[0] & 0xFFFFFFFF) - verbs.BASE)
-        elif self._has_caught_up(thread) and not (name or "").startswith("open"):
+        elif not (name and self._is_judged(thread, name, args)):
             pass
         elif name == "io_uring_setup":  # Its sends could not be seen. Libraries fall back on ordinary calls.
             self._cancel(thread)
-        elif name and (action := self._process.action(name, args, (thread, verbs.SOCKET) in self._passes, thread)):
+        elif action := self._process.action(name, args, self._is_accounted(thread), thread):
             kind, words = action
             if (thread, kind) in self._passes:
                 self._passes.remove((thread, kind))
@@ -169,6 +170,18 @@ class Tracer:
                     self._doomed.add(thread)
                 else:
                     self._trap(thread)
+
+    def _is_judged(self, thread: int, name: str, args: Sequence[int]) -> bool:
+        if not self._has_caught_up(thread) or name.startswith("open"):
+            return True
+        if self._is_retrying and name.startswith("clone"):  # A bare fork is a shadow's.
+            return not self._process.holds_allocator(name, args)
+        return self._is_retrying and name in _SENDING
+
+    def _is_accounted(self, thread: int) -> bool:
+        """Whether a socket that this thread connects now may send. A retry's drivers go on using theirs."""
+        is_drivers = self._is_retrying and bool(self._permits[thread] or self._permits[0])
+        return is_drivers or (thread, verbs.SOCKET) in self._passes
 
     def _hear(self, thread: int, verb: int) -> None:
         if verb in (verbs.SOCKET, verbs.PROCESS, verbs.SIGNAL):
@@ -183,8 +196,10 @@ class Tracer:
         elif verb == verbs.FREE:
             self._end_straggler(thread)
             self._free.add(thread)
+        elif verb == verbs.RETRYING:
+            self._is_retrying = True
         elif verb == verbs.RETRIED:
-            self._on_retrys_open = None
+            self._on_retrys_open, self._is_retrying = None, False
             self._fetch_others(thread)
         elif verb - verbs.STRAGGLES in self._threads:
             self._stragglers.add(verb - verbs.STRAGGLES)

@@ -16,6 +16,8 @@ FREE = 9
 """This straggler has caught up too."""
 RETRIED = 10
 """A retry has got further than the run that it follows."""
+RETRYING = 11
+"""Until then, judge what C code sends or starts also after the lift, since a retry's calls are all new."""
 STRAGGLES = 16
 """Add a thread's id to this: it may still be doing what an earlier attempt did, after replay has caught up."""
 
