@@ -49,6 +49,14 @@ def test_it_parks_also_if_an_edit_has_added_calls_before_it(place):  # noqa: F81
     assert (place.retry(work, "--repeat-effects", of="-retry1").code, place.seen["c"]) == (0, 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier run's record has no sign of the send")
+def test_it_parks_after_added_calls_also_if_its_connection_was_closed_at_once(place):  # noqa: F811
+    work = f'{NATIVE}\nfor word in "WORDS":\n    ask(word)\nfrom_c()'
+    place.fail_after(work.replace("WORDS", "a"))
+    place.retry(work.replace("WORDS", "abde"))
+    assert place.seen["c"] == 1
+
+
 @pytest.fixture
 def db(tmp_path):
     os.mkdir(folder := tmp_path / "redis")
@@ -75,3 +83,22 @@ def test_the_runs_agree_while_the_database_gives_the_same(place, db):  # noqa: F
     outcome = place.retry(work_on(db, 2))
     assert (outcome.code, place.seen) == (0, Counter(ticket=2, a=1, b=1)), outcome.stderr
     assert outcome.stdout.startswith(first.stdout)
+
+
+SKIPS = 'for item in "ITEMS":\n    '
+
+
+def test_an_edit_that_leaves_items_out_parks_before_a_request_has_their_ids(place):  # noqa: F811
+    work = SKIPS + 'send(f"/{uuid.uuid4()}?{item}")'
+    place.fail_after(work.replace("ITEMS", "a"))
+    outcome = place.retry(work.replace("ITEMS", "bc"), "--repeat-effects")
+    assert (outcome.code, place.seen) == (75, Counter(a=1)) and "random id" in outcome.stderr
+    assert (place.settle("--not-done").code, place.seen) == (0, Counter("abc"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only requests are searched for such ids")
+def test_an_edit_that_leaves_items_out_gives_no_command_their_ids(place):  # noqa: F811
+    work = SKIPS + 'os.system(f"echo {item} > {FOLDER}/{uuid.uuid4()}.report")'
+    place.fail_after(work.replace("ITEMS", "a"))
+    place.retry(work.replace("ITEMS", "b"), "--repeat-effects")
+    assert "a\n" in [path.read_text() for path in place.folder.glob("*.report")]

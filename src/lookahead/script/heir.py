@@ -68,6 +68,7 @@ class Heir:
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
         self._owed = {n: item for n, item in enumerate(self._items) if item.role == EFFECT and not item.is_excused}
+        self._asked = {(item.name, item.asked) for item in self._items if item.role == EFFECT}
         self._suspects: dict[int, Item] = {}  # Not owed any more, but a step for the same URL may still repeat one.
         self._places = {(item.name, _place(item.shown)) for item in self._items if item.role == EFFECT}
         self._equal_calls: set[int] = set()  # The calls of tools that the earlier run made too, after a difference.
@@ -122,6 +123,22 @@ class Heir:
         """Call before a command. Releases that noted no context did note the variables."""
         if variables in self._steps.facts.all(facts.RETRY_VARIABLES):
             self._sure.add(context)
+
+    def check_ids(self, step: Step, request: Request) -> None:
+        """Park before a new side effect holds an id that the earlier run may have given to another item.
+
+        The nth draw is the same in both runs, also if an edit has left finished items out.
+        """
+        if self._owed and (ids := inputs.inherited_ids()) and (step.name, _addressed(step).asked) not in self._asked:
+            words = re.findall(rb"[0-9a-f]{12,}", (request.url.encode(errors="replace") + b" " + request.body).lower())
+            if any(word[-12:] in ids for word in words):
+                reason = (
+                    f"{step.shown} differs from the side effects of run {self._heading.earlier}, and holds a random id "
+                    "that that run may have used for another item. If the script now leaves items out, put them back "
+                    "and retry, or start a new run. If each id stands for the same item as before, settle this as not "
+                    "done."
+                )
+                self._steps.park_unless_allowed(reason, step.line, "retry.ids")
 
     def note_outcome(self, step: Step, outcome: bytes, is_live: bool) -> None:
         """A client's calls are made afresh. One that gives another answer may have the script skip finished work."""
