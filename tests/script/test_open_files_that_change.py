@@ -169,3 +169,48 @@ with tempfile.TemporaryDirectory(dir=".") as folder:
     attempts.run(env={"CRASH": ""})
     outcome = attempts.run()
     assert outcome.code == 75 or outcome.stdout == "2\n"
+
+
+def test_an_unbuffered_file_reads_into_an_array_with_no_rows(attempts):
+    attempts.write(
+        HEAD + "import numpy\nLOG.write_text('abc'), print(open(LOG, 'rb', 0).readinto(numpy.zeros((0, 3))))"
+    )
+    assert attempts.finish() == "0\n"
+
+
+def test_each_of_two_handles_that_append_reads_the_others_new_line(attempts):
+    source = """
+one, other = open(LOG, "a+", 1), open(LOG, "a+", 1)
+for n in range(2):
+    tool(prefetch=True)(lambda: crash(n))()
+    one.write(f"{n}\\n"), other.seek(0), print(*other.read().split(), sep="")
+    other.write("-\\n"), one.seek(0), print(*one.read().split(), sep="")
+"""
+    attempts.write(HEAD + THREAD + source)
+    attempts.crash(1)
+    assert attempts.finish().split() == ["0", "0-", "0-1", "0-1-"]
+
+
+STILL_STALE = {
+    "a reader behind an appender and a command": (
+        THREAD + "LOG.touch()\nfile, out = open(LOG), open(LOG, 'a', 1)",
+        "out.write('a\\n'), os.system('echo b >> log'), tool(note)(1), crash(), print(file.read().split())",
+        "['a', 'b']\n",
+    ),
+    "the offset after an append": (
+        "file = open(LOG, 'a+')",
+        "add('a'), file.write('b'), file.flush(), (at := file.tell()), tool(note)(1), crash(), print(at)",
+        "2\n",
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scratch file has only one handle's appends")
+@pytest.mark.parametrize("name", STILL_STALE)
+def test_a_file_that_is_open_for_appending_shows_others_lines_to(attempts, name):
+    *source, wanted = STILL_STALE[name]
+    attempts.write(HEAD + "\n".join(source))
+    if attempts.run(env={"CRASH": ""}).code != -9:
+        pytest.fail("the first attempt was not killed")
+    outcome = attempts.run()
+    assert outcome.code == 75 or outcome.stdout == wanted

@@ -10,6 +10,7 @@ from __future__ import annotations
 import os
 import posix
 from _io import FileIO
+from contextlib import suppress
 from functools import partial, wraps
 
 from lookahead.core.marks import hide_runtime_frames
@@ -113,9 +114,11 @@ class Uses:
         return bytes(data)
 
     def _readinto(self, handle: Handle, fd: int, act: Callable[..., int], /, *args: Any) -> int:
-        if len(args) != 1:
+        view = None
+        with suppress(TypeError, ValueError, BufferError):  # It is empty, or the read has an error of its own to give.
+            view = memoryview(*args).cast("B")
+        if view is None:
             return act(*args)
-        view = memoryview(args[0]).cast("B")
         by_name = partial(self.read_by_name, fd=fd, size=len(view))
         data, is_made = self.count(handle, self._get, handle, fd, lambda: view[: act(args[0])], by_name)
         if not is_made:
@@ -169,6 +172,8 @@ class Uses:
     def before_new(self, handle: Handle) -> str:
         """The record has no result of this use. Returns the path that has to be read in place of a scratch file."""
         recorder, handles = self._recorder, self._handles
+        if handle.scratch < 0 and handle.appends and handles.replayed and self._is_on():
+            handles.before_append(handle)  # A read has to find those lines too.
         if handle.scratch < 0 or (handle.writes and not handle.appends) or not (self._is_on() and self.is_past(handle)):
             return ""
         if handle.number in self._earlier.closed or self._may_see_too_much(handle):
