@@ -10,4 +10,4 @@
 | A stall locks other programs out of a SQLite database | See [that bug](bugs/stall_locks_shared_sqlite_database.md). | Ending the script to free its lock parked the run. Not kept. |
 
 These have had no attempt: what C code prints or learns from `stat`, a memory map's overwritten bytes, a pipe that C code reads after a child, a read that does not block,
-and the order of two handles' lines.
+a file that C code writes outside the run's folder in a clean-up, and [some uses of an open file](bugs/a_plus_file_misses_writes_by_name.md).
