@@ -34,8 +34,8 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 19 | Modules as they are now | not repeated | An edit parks once it reaches output, a file, a tool or a command: test_modules_and_log_servers.py |
 | script 20 | An older copy of a local run's state repeats side effects | no fix is possible | One disk is the only witness, and its old copy equals a real crash at that point |
 | script 22 | A variable that holds data is taken for a secret | fixed | [changed-secrets.md](changed-secrets.md) |
-| script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is open, in the README |
-| script 26 | A model call overtakes a command | fixed in part, open | [model_call_overtakes_command](bugs/model_call_overtakes_command.md) |
+| script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is fixed for cancellable quotas, and [otherwise open](early-calls-still-open.md) |
+| script 26 | A model call overtakes a command | fixed in part, open | [model_call_overtakes_command](bugs/model_call_overtakes_command.md), [an attempt](early-calls-still-open.md) |
 | script 27 | An unlocked `read committed` query may differ when made again; packages' code in a statement is assumed stateless | within the brief (query); not tried (packages) | By reasoning: the script keeps the rows that it had, as if the other commit came just after its read. Writes that copy or overwrite now need [proof](statements-made-again.md). |
 | script 28 | A dead MySQL session behind a proxy; parks at large results | not tried | A wait or a park, by the docs |
 | script 29 | A statement that now raises cannot be accepted | fixed | `settle --done`: [redone_statement_that_raises_parks_for_good](bugs/redone_statement_that_raises_parks_for_good.md). Tested with a unique key, not with `returning id`. |
@@ -43,7 +43,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 33 | A skipped tool loses a library's state | fixed in part, open | [skipped_tool_loses_library_state](bugs/skipped_tool_loses_library_state.md) |
 | script 34 | tracer leaves a busy thread | fixed (park) | busy_thread_outlasts_tracer |
 | script 35 | link by C code | fixed earlier | c_link_delivers_again |
-| script 36, 40 | A lookup predates C code's wait | fixed in part, open | [unknown-means-stale.md](unknown-means-stale.md), [c_read_that_does_not_block](bugs/c_read_that_does_not_block.md) |
+| script 36, 40 | A lookup predates C code's wait | fixed for unknown libraries; open for known packages | [unknown-means-stale.md](unknown-means-stale.md), [c_read_that_does_not_block](bugs/c_read_that_does_not_block.md) |
 | script 38 | A streamed guess is held, so a first-byte watchdog can fire | fixed for timers; open for the clock | [held_stream_fires_watchdog](bugs/held_stream_fires_watchdog.md) |
 | script 42 | Needless parks with databases | not tried | Parks only |
 | script 45 | The test that CI refused | fixed | [garbage_taken_for_use_of_address](bugs/garbage_taken_for_use_of_address.md) |

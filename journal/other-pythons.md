@@ -23,3 +23,5 @@ Besides those that assumed the earlier [rule for model calls](model-eras.md), th
 | On 3.13, a shadow could not read a shelf, which is SQLite with a write-ahead log there. Its calls ran in order. | Fixed |
 | A test and a benchmark used calls that conda's builds lack | Fixed |
 | Four resumes on 3.12.1 parked at "later changes" to conda's own `liblzma` and `openssl.cnf` | Not traced. They came together while another conda environment was being made, whose hard links would change those files' status times. |
+
+The small set that CI runs, with the tests of finalizers and of plain children, later passed on both: 352 tests each.

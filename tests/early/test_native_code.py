@@ -84,10 +84,7 @@ def test_a_lookup_waits_for_a_poll_by_ctypes(world, package):
     world.same(f"{package}{start}c_code.poll(r)\nprint(look('/state'))")
 
 
-UNCOUNTED = pytest.mark.xfail(raises=AssertionError, strict=False, reason="it shows only if the thread loses its core")
-
-
-@pytest.mark.parametrize("name", ["recv", pytest.param("poll", marks=UNCOUNTED)])
+@pytest.mark.parametrize("name", ["recv", "poll", "read"])
 def test_a_lookup_waits_for_a_look_by_a_compiled_library(world, scripts, name):
     source = scripts.write(f"int {name}(int, int, int, int); int look(void) {{ return {name}(0, 0, 0, 64); }}", "l.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library := f"{source}.so", source], check=True)

@@ -24,6 +24,27 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 os.kill(os.getpid(), signal.SIGTERM)
 print(child.communicate(b"text"), signal.sigwait([signal.SIGTERM]))
 """,
+    "a file that C code opens again as the output": """
+import ctypes
+saved, libc = os.dup(1), ctypes.CDLL(None)
+for word in "first", "last":
+    libc.dup2(fd := libc.creat(b"log", 0o600), 1), libc.close(fd)
+    subprocess.run(["echo", word])
+libc.dup2(saved, 1)
+print(repr(open("log").read()))
+""",
+    "a destructor that talks to a child at exit": """
+signal.signal(signal.SIGALRM, lambda *_: None)  # It holds the globals to the very end.
+
+class Sorter:
+    def __init__(self):
+        self.child = Popen(["sort"], stdin=PIPE, stdout=PIPE)
+
+    def __del__(self, write=os.write):
+        write(1, self.child.communicate(b"b\\na\\n")[0])
+
+sorter = Sorter()
+""",
     "a file in place of the output that a child has": """
 child = Popen(["cat"], stdin=PIPE)
 saved = os.dup(1)

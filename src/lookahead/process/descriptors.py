@@ -16,10 +16,12 @@ from os import closerange as _closerange
 from os import fstat
 from stat import S_ISFIFO, S_ISREG
 
+from lookahead.process import proc
+
 _ROOM = 64
 _LOWEST = max(3, min(os.sysconf("SC_OPEN_MAX"), 1024) - _ROOM)
 _kept: dict[int, tuple[int, int]] = {}
-_of_files: dict[tuple[int, int], int] = {}
+_locked: list[int] = []  # Copies that stay open.
 os.register_at_fork(after_in_child=_kept.clear)  # A child's copies are its own to close.
 
 
@@ -42,20 +44,28 @@ def keep(fd: int, is_one_of_many: bool = False) -> int:
 def copy(fd: int) -> int:
     """Return a descriptor of our own for what this one of the script's is now. Then `release_copy` it.
 
-    A file has one copy, which stays open, since to close it would drop the script's `lockf` locks.
+    To close it would drop the script's `lockf` lock on a file. So there it stays open, and is used again.
     """
-    if (known := _of_files.get(identity := _identity(fd))) is not None:
-        return known
+    identity = _identity(fd)
+    for known in _locked:
+        if _kept.get(known) == identity and _has_lock(known) and _has_lock(fd):
+            return known
     high = fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, min(os.sysconf("SC_OPEN_MAX"), 1024) // 2)
     _kept[high] = identity
-    if S_ISREG(fstat(high).st_mode):
-        _of_files[identity] = high
     return high
 
 
 def release_copy(fd: int) -> None:
-    if fd not in _of_files.values():
+    if fd in _locked:
+        return
+    if S_ISREG(fstat(fd).st_mode) and _has_lock(fd):
+        _locked.append(fd)
+    else:
         release(fd)
+
+
+def _has_lock(fd: int) -> bool:
+    return b"POSIX" in proc.descriptor_info(fd)
 
 
 def is_read_by_script(fd: int) -> bool:

@@ -100,6 +100,11 @@ def dies_of(pid: int, signal: int) -> bool:
     return bool(masks) and not any(mask >> signal - 1 & 1 for mask in masks[masks[0] == _ALL_BLOCKED :])
 
 
+def descriptor_info(fd: int) -> bytes:
+    """Return the offset and flags of one of our own descriptors, and the locks that were taken through it."""
+    return _read("self", f"fdinfo/{fd}")
+
+
 def resident_bytes(task: Task) -> int:
     return int(sizes.split()[1]) * sysconf("SC_PAGE_SIZE") if (sizes := _read(task, "statm")) else 0
 

@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 _STAND_INS = {"lookahead.core.locks"} | {
     f"lookahead.script.{name}"
     for name in """inputs.readiness inputs.stdin ordering.blocking ordering.receiving patches replay.readings runtime
-    children.lent_pipes inputs.polls threads.locks threads.races""".split()
+    children.lent_pipes files.uses inputs.polls threads.locks threads.races""".split()
 }
 """The modules whose frames may lie between the script's call and a built-in that waits."""
 _counted: set[str] = set()

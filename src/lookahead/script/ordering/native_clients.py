@@ -18,7 +18,8 @@ from lookahead.script.boundary.fence.untraced import ACCOUNTED_FOR
 
 SENDING = "connect", "sendto"
 LOOKING = "select", "recv", "recvfrom", "recvmsg", "epoll_wait"
-"""If these find something ready, the kernel counts nothing. Nor does it for `poll`, but all Rust code names that."""
+"""If these find something ready, the kernel counts nothing."""
+_COMMON = "poll", "read"  # The same goes for these. A library that only computes may name them too.
 WAITING = "sleep", *LOOKING, "flock"  # Or a name that ends so.
 # The connections of these are Python's own sockets, or stay open, where `fence/sockets.py` finds them.
 _IN_SIGHT = ACCOUNTED_FOR | set("cv2 ddtrace duckdb gevent lxml onnxruntime polars pyarrow torch".split())
@@ -84,7 +85,7 @@ def _read(path: str) -> tuple[str, list[str], bool, bool]:
                 names[tag].append(text[at : text.find(b"\0", at)].decode(errors="surrogateescape"))
         own_name = "".join(names[_OWN_NAME])
         # A linker may store a name as the end of a longer one. ODBC's manager loads its drivers only as it connects.
-        is_named = any(f"{name}\0".encode() in text for name in (*SENDING, *LOOKING, "SQLDriverConnect"))
+        is_named = any(f"{name}\0".encode() in text for name in (*SENDING, *LOOKING, *_COMMON, "SQLDriverConnect"))
         waits = any(f"{name}\0".encode() in text for name in WAITING)
         return own_name, names[_NEEDED], is_named and not own_name.startswith(_NOT_CLIENTS), waits
     return "", [], False, False
