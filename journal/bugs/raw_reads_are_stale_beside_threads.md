@@ -6,3 +6,4 @@
 - **Fix:** Reads by `os.read`, `os.pread` and unbuffered files are noted once the file has changed. A thread that is past its record goes to the real file, and a map moves with it. A noted read also keeps the looks before it. Reads from a map, and by `os.readv`, are not heard, so those stay open.
 - **Test:** `tests/script/test_open_files_that_change.py`.
 - **Cost:** Two `fstat` calls for each such read. The first unbuffered file adds a Python call to every raw read.
+- **A first try** sent such a read to a real file that had the script's own later write through an `r+` handle. The read now stays on its copy while that handle is replayed.

@@ -214,3 +214,17 @@ def test_a_file_that_is_open_for_appending_shows_others_lines_to(attempts, name)
         pytest.fail("the first attempt was not killed")
     outcome = attempts.run()
     assert outcome.code == 75 or outcome.stdout == wanted
+
+
+@pytest.mark.parametrize("buffering", [0, -1])
+def test_a_read_does_not_see_the_scripts_later_write_through_another_handle(attempts, buffering):
+    source = f"""
+LOG.write_text("old")
+file, out = open(LOG, "rb", {buffering}), open(LOG, "r+")
+tool(note)(1), (got := file.read()), out.write("new"), out.flush()
+"CRASH" in os.environ and __import__("posix").kill(os.getpid(), 9)
+print(got)
+"""
+    attempts.write(HEAD + source)
+    attempts.crash()
+    assert attempts.finish() == "b'old'\n"

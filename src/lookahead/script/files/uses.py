@@ -212,5 +212,7 @@ class Uses:
         handles, short = self._handles, self._recorder.short(handle.path)
         if not self._recorder.steps.is_resuming:
             return False
+        if any(one.scratch >= 0 and not one.appends for one in handles.at_path(handle.path)):
+            return True  # Writes through it have no notes.
         is_ahead = not handle.writes and handles.is_written(handle.path) and handles.have_unnoted_appends()
         return is_ahead or any(short in key for key, _ in self._earlier.passed_by())
