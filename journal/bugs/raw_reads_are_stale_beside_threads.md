@@ -7,3 +7,4 @@
 - **Test:** `tests/script/test_open_files_that_change.py`.
 - **Cost:** Two `fstat` calls for each such read. The first unbuffered file adds a Python call to every raw read.
 - **A first try** sent such a read to a real file that had the script's own later write through an `r+` handle. The read now stays on its copy while that handle is replayed.
+- **It also** put Ctrl-C off in every read from a pipe, since the new hooks counted as work on a file. They no longer do.

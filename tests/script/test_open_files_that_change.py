@@ -228,3 +228,22 @@ print(got)
     attempts.write(HEAD + source)
     attempts.crash()
     assert attempts.finish() == "b'old'\n"
+
+
+def test_ctrl_c_ends_a_read_from_a_pipe(attempts):
+    source = """
+LOG.touch(), open(LOG, "rb", 0).close()
+source, target = os.pipe()
+main = threading.main_thread()
+def interrupt():
+    while not Path(f"/proc/self/task/{main.native_id}/syscall").read_text().split()[1:2] == [hex(source)]:
+        time.sleep(0.01)
+    signal.pthread_kill(main.ident, signal.SIGINT), time.sleep(30), print("ignored"), os.write(target, b"x")
+threading.Thread(target=interrupt, daemon=True).start()
+try:
+    os.read(source, 1)
+except KeyboardInterrupt:
+    print("heard")
+"""
+    attempts.write(HEAD + source)
+    assert attempts.finish() == "heard\n"

@@ -103,7 +103,12 @@ def _is_busy(frame: FrameType | None) -> bool:
 
 
 def _awaits_child(frame: FrameType) -> bool:
-    """The stand-ins for `os.wait` and the like pass through this package, and so does `Popen.wait` with a timeout."""
+    """The stand-ins for `os.wait` and the like pass through this package, and so does `Popen.wait` with a timeout.
+
+    So does a read from a pipe. One from a file has further frames in this package.
+    """
+    if frame.f_globals.get("__name__") == "lookahead.script.files.uses":
+        return frame.f_code.co_name in ("_by_descriptor", "call")
     if frame.f_code.co_name == "call":
         return getattr(frame.f_locals.get("plain"), "__name__", "") in _WAITS
     return frame.f_code.co_name == "ask" and frame.f_locals.get("name") in _ASKED_BY_WAITS
