@@ -34,6 +34,7 @@ from lookahead.core.config import load
 BUSY = {"flood": 1, "busy2": 2, "busy3": 3, "busy4": 4}
 BUDGETED = "budget1", "budget2", "budget3"
 MOST_TOKENS = 500
+GATEWAYS = 3
 SCRIPT = """
 import time
 started = time.time()
@@ -169,14 +170,10 @@ def report_waits(name, waits):
 
 
 def keeps_budget(team, calls, budget):
-    """Tell whether only calls that had begun before the budget was reached have passed it."""
-    own, spent, reached = sorted((it for it in calls if it.team == team), key=lambda it: it.ended), 0, None
-    for call in own:
-        spent += call.tokens
-        reached = reached or (call.ended if spent >= budget else None)
-    late = sum(call.began > reached for call in own) if reached else 0
-    print(f"{team}: {spent:,} of {budget:,} tokens, in calls of up to {MOST_TOKENS}; {late} began after it was spent")
-    return not late
+    """Tell whether the budget was passed by at most one call for each gateway."""
+    sizes = sorted(call.tokens for call in calls if call.team == team)
+    print(f"{team}: {sum(sizes):,} of {budget:,} tokens, in calls of up to {MOST_TOKENS}")
+    return sum(sizes[:-GATEWAYS]) < budget
 
 
 def count_results(client, outcomes):
@@ -253,7 +250,7 @@ def main():
         os.environ["LOOKAHEAD_STATE"] = os.path.join(folder, "state")
         (script := Path(folder, "code", "work.py")).parent.mkdir()
         script.write_text(SCRIPT)
-        flags = "--runners=0", "--gateways=3", f"--quota=model={slots}"
+        flags = "--runners=0", f"--gateways={GATEWAYS}", f"--quota=model={slots}"
         with (
             Cluster.up(Path(folder, "cluster"), *flags) as cluster,
             cluster.with_runners(options.runners, options.places),

@@ -71,3 +71,9 @@ be writing there.
 A test in `faults/test_refused.py` once saw no guess for 60 s, and in none of 432 runs of that group alone. Its cluster and its simulator were shared with earlier
 tests, and a gateway holds guesses back after a refusal, for longer where calls have been long. After one call that was held for 30 s and a refusal, the next tests'
 guesses came up to 16 s late. That is the likely cause, though the full 60 s was not repeated. Each of these tests now has a simulator of its own. No limit or assertion changed.
+
+## A check that asked more of budgets than they promise
+
+`benchmarks/teams.py` once failed on full cores with 3,745 tokens used of 3,333, in calls of up to 500. It allowed no call to reach the server after the budget was reached there.
+But each gateway spends a grant of its own, so one can pass its grant while another still has room, and a call can be slow on its way. The promise is one call for each gateway.
+The check now tests that, and reads no clock. It is stricter on the amount, since the old one allowed as many calls over as there were slots, and says nothing of their order.

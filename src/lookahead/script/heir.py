@@ -442,8 +442,8 @@ def _is_for_tempfile() -> bool:
 
 
 def _shape(path: str) -> tuple[str, str]:
-    """A path without the words in its name that may be a time, a count or an id."""
-    return os.path.dirname(path), re.sub(r"[a-fA-F]*\d[\da-fA-F]*", "0", os.path.basename(path))
+    """A path without the words in its name that may be a time, a count or an id. An id's word can lack a digit."""
+    return os.path.dirname(path), re.sub(r"(?i)[\da-f]{4,}|[a-f]*\d[\da-f]*", "0", os.path.basename(path))
 
 
 def _is_here(paths: list[str], boots: list[bytes]) -> bool:
