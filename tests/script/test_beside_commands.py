@@ -131,7 +131,7 @@ except TimeoutError:
 
 def test_output_that_came_after_a_timeout_is_not_read_before_it(attempts):
     source = """
-child, seen = start("printf '\\\\nsoon'", "printf late"), b""
+child, seen = start("printf '\\\\nsoon\\\\n'; exec 3>&1 >/dev/null", "printf late >&3"), b""
 while select.select([child.stdout], [], [], 0.01)[0] and (data := os.read(child.stdout.fileno(), 9)):
     seen += data
 go(), child.wait()
