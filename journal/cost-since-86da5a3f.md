@@ -1,18 +1,22 @@
 # What the fixes since 86da5a3f cost together
 
-`python benchmarks/speedup.py --no-twins --jobs 12` ran on 86da5a3f and on the new code alternately, on 32 cores. No answer was wrong.
+`benchmarks/speedup.py --no-twins` ran on 86da5a3f and on the new code alternately, three times each, on 32 idle cores. No answer was wrong.
+These are local runs. The cluster was not timed this way.
 
-| New code | Speedup, old | Speedup, new | Seconds that the cores waited for their host, old and new |
+| Scripts | New code | Old | New |
 |---|---|---|---|
-| f3fa2e20 | 4.79x | 4.85x | 0 and 0 |
-| f3fa2e20 | 5.29x | 5.05x | 1 and 0 |
-| f3fa2e20 | 5.09x | 5.07x | 0 and 2 |
-| f16cc83f, earlier | 4.80x | 4.15x | 22 and 180 |
-| f16cc83f | 4.78x | 4.52x | 95 and 88 |
-| f16cc83f | 5.38x | 5.18x | 2 and 1 |
+| The twelve workloads, `--jobs 12` | 8e92dee9 | 4.75x, 5.29x, 5.34x | 4.99x, 5.13x, 5.19x |
+| `benchmarks/fresh/batch11`, `--jobs 14 --scale 0.1` | 8e92dee9 | 4.48x, 4.56x, 4.41x | 4.39x, 4.53x, 4.40x |
+| A loop with an unmarked command, from `benchmarks/side_effects`, `--jobs 2 --work 0 --scale 0.1` | 6acdadd8 | 3.52x, 5.27x, 5.29x | **0.91x, 0.96x, 0.96x** |
+| The same loop with `writes=` | 6acdadd8 | 3.53x, 5.32x, 5.31x | 3.56x, 5.31x, 4.92x |
 
-The worst single case at f3fa2e20 was `screening` in the second pair, which fell from 7.35x to 5.59x. At f16cc83f it was `extract_heavy`, from 9.26x to 4.86x.
-These are local runs. Neither the cluster, a batch nor any single fix was timed this way.
+The third row is the price of [model calls that wait for side effects](model-eras.md). An earlier series, at f16cc83f, had a pair of 4.80x and 4.15x on the twelve,
+while the new code's cores waited 180 s for their host.
+
+## Storage and formats
+
+The state folder of those 14 scripts of `batch11` took 3.11 to 3.13 MB before, and 3.05 to 3.06 MB after. A cluster's storage was not measured again.
+The trail and the protocol went from version 4 to 5, and the store gained migrations up to 350. The [changelog](../CHANGELOG.md) has the upgrade steps.
 
 ## Costs that those workloads do not meet
 
@@ -23,6 +27,11 @@ These are local runs. Neither the cluster, a batch nor any single fix was timed 
 | Servers' edits are saved | A listing of the run's folder after each call that follows a side effect | From the code |
 | Retries watch C code | They stay traced | From the code |
 | A stream that is left keeps its slot | A local quota of 3 or more keeps one slot spare | From the code |
+| A run's start is saved before its script | One more sync or commit for each run | From the code |
+| Open calls are counted | A short-lived row in the store for each open model call | From the code |
+| Rates count from the write | One more message for each call under a rate | From the code |
+| An unknown extension's `poll` or `read` is a wait | Lookups run in order beside such a library | From the code |
+| No cancelled guess stays stored | Stored calls do not overlap under a cancellable quota | From the code |
 
 ## Parks
 

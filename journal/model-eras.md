@@ -38,8 +38,7 @@ is under way, each model call is an era by itself. The ledger knows that, so a s
 | Any wait, once C code with no adapter may be sending | Built and dropped. LiteLLM loads such code and sends nothing through it, yet made 7 calls for 4. A connection that C code opens and closes between two calls is still missed. |
 | Side effects with no `writes` | Chosen. An empty `reads` on the model's mark gives the earlier rule back. |
 
-`python benchmarks/speedup.py --no-twins --work 0 --scale 0.1 benchmarks/side_effects` shows the cost. In one run on three busy cores, the loop with an
-unmarked command got 0.86x, and the one with `writes=` got 2.86x. Neither wasted a call.
+`python benchmarks/speedup.py --no-twins --work 0 --scale 0.1 benchmarks/side_effects` shows [the cost](cost-since-86da5a3f.md).
 
 A file that is written outside any tool, and that the request does not name, is still missed. No rule can cover it and leave any overlap. A server may go by
 whether a path exists, which leaves no trace on the file, or read it from another machine. So every write would have to count, standard output too, since that can be
