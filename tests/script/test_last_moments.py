@@ -97,6 +97,30 @@ beside_a_thread(), say("a"), tool(note)(1), say("b"), stop(), say("c"), say("d")
 """
 
 
+def test_closing_one_handle_does_not_make_another_repeat_its_line(attempts):
+    source = """
+beside_a_thread()
+first, second = open("log", "a"), open("log", "a")
+tool(note)(1), first.write("a\\n"), BY and (first.flush(), libc.kill(os.getpid(), 9))
+second.write("b\\n"), second.close(), first.close(), tool(note)(2)
+"""
+    stopped(attempts, source, "SIGKILL")
+    assert lines_after_resume(attempts) == ["a", "b"]
+
+
+@pytest.mark.parametrize("end", ["", "tool(note)(2)"])
+@pytest.mark.parametrize("thread", ["beside_a_thread()", ""])
+def test_nor_does_the_end_of_replay(attempts, thread, end):
+    source = f"""
+{thread}
+first, second = open("log", "a", 1), open("log", "a")
+tool(note)(1), first.write("a\\n"), second.write("b\\n"), second.flush(), BY and libc.kill(os.getpid(), 9)
+{end}
+"""
+    stopped(attempts, source, "SIGKILL")
+    assert lines_after_resume(attempts) == ["a", "b"]
+
+
 def test_one_handle_does_not_take_anothers_new_line_for_its_own(attempts):
     source = """
 log.addHandler(FileHandler("log")), log.addHandler(FileHandler("log"))
