@@ -334,3 +334,34 @@ failed on a connection that the runtime had left idle, usage missed a stopped ga
 **Seed 4 is not explained.** Eight runs passed time limits of 60 or 100 s, two got a `TimeoutError` that Python does not, and three had not ended 90 s after the last fault.
 Its cluster shared its cores with another, and gateways restarted runs over 200 times because a runner was slow or stopping. One run sent nothing for 171 s, and then passed its limit of 100 s.
 Overload is the likely cause, though limits and timeouts should leave such time out. It was not repeated, so a regression since `bc607a9d` is not ruled out.
+
+## At `fb66739c` and `a3363e2d`
+
+A model that wrote none of the code recorded 635 runs under 81 faults. No confirmed result was lost, no side effect was repeated, and no output was wrong.
+**Promise 4 broke:** 11 needed calls waited over 0.1 s behind guesses, by the cluster's own timelines.
+
+The load is the recorded one above, on six cores of an overloaded machine. It gained futures' and asyncio's timeouts, SQLite beside commands, a budget that is
+spent and raised, and a restore in mid-load. The checker caught all 23 errors planted in an earlier record. Neither is in this repository.
+
+| Seed | Commit | Load | Runs | Faults | Restarted | Settled | Results | Side effects | Waits behind guesses (longest) |
+|---|---|---|---|---|---|---|---|---|---|
+| 8301 | `fb66739c` | A budget, two restores | 195 | 27 | 92 | 41 | 3,883 | 576 | 1 (0.18 s) |
+| 8302 | `fb66739c` | Cancellable, `700rpm` | 172 | 28 | 53 | 2 | 3,190 | 420 | 7 (4.81 s) |
+| 8303 | `a3363e2d` | A budget, two restores | 268 | 26 | 63 | 14 | 6,061 | 730 | 3 (0.26 s) |
+
+The server never had more than its quota, no budget was passed, and usage was within 1.8% of the server's count. All 463 runs of 8301 and 8303 were unchanged after every replica was lost and restored.
+Three live readers got the first try of a cut stream, as documented. Only two chains were timed, both within 5%, and the limit by the minute was not reached.
+
+Nine earlier campaigns from `6acdadd8` on had 2,203 runs, two of them through a rolling upgrade from `86da5a3f`. They too had waits behind guesses, and six chains were over 5% slower.
+One ended with 42 runs still behind its limit of 300 requests a minute. These campaigns and separate probes led to six bugs, each shown by a script with a control:
+
+| Bug | At `a3363e2d` |
+|---|---|
+| During an upgrade, a new gateway answered good HTTP requests with 400. | Fixed |
+| Answers in Brotli passed a budget six times over. | Fixed |
+| A stall or a move, with a wait for a slot, ran out a script's timeout. | Fixed |
+| The same sets off a `threading.Timer`. | A known issue |
+| Budgets miss unmarked calls by `http.client`, or with an iterator as their body. | A known issue |
+| After `cancel` and `resume`, one write to standard error is in the logs twice: in 5 of 72 runs that log every 3 ms. It is written before its count is noted. | Open. Shown at `af135bce`, and not among the known issues. |
+
+Not checked: expiry, weights and priorities, budgets in money, an existing PostgreSQL, clocks that differ, lost unsynced writes, and several machines.
