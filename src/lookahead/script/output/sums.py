@@ -91,7 +91,7 @@ class Sums:
         self._is_unspent = self.is_settled
         self._due: dict[Key, Account] = {}
         self._earlier: dict[int, dict[Key, Account]] = {}  # By target: all that earlier attempts have saved.
-        steps.strands.on_any_start = self._begin_thread
+        steps.strands.on_any_start, steps.strands.on_job = self._begin_thread, self._begin_job
         self._hears_kept_writes = True
         if notes := steps.facts.take(facts.SUMS):
             has_strands = any(type(row[2]) is int for _, rows, *_ in notes for row in rows)
@@ -186,6 +186,11 @@ class Sums:
         if not (self._steps.detached or self._steps.quiet.overlooks()):
             self.hear_prints()
             self._files.start_thread()
+
+    def _begin_job(self) -> None:
+        """A job's writes are heard from its first, or a race with other jobs would decide which of them are."""
+        if not self._steps.detached:
+            self.mix()
 
     def notice_writer(self) -> None:
         """This thread is about to write."""

@@ -121,9 +121,9 @@ class Taps:
                 raise
 
         write.__qualname__, write.__doc__ = plain.__qualname__, plain.__doc__
-        self._hooked.add(kind)
         with self._steps.quiet:
             set_method(kind, "write", write)
+        self._hooked.add(kind)  # Only now, or another thread would go on and write unheard.
 
     def _write_unbuffered(self, handle: Handle, file: FileIO, data: Any) -> Any:
         """Make the checks that a buffered file has on its raw one."""
