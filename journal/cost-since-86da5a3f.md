@@ -35,7 +35,9 @@ The trail and the protocol went from version 4 to 5, and the store gained migrat
 
 ## Parks
 
-Of the 200 scripts in `benchmarks/resume`, 39 park locally and 40 on a cluster, as before. Seven lacked their libraries. This was counted before the last fixes to retries, threads and feeds.
+Of the 200 scripts in `benchmarks/resume`, the same 42 park locally at 86da5a3f and at 015ff5a3, and none is wrong (`check.py --only local`). At the latter, one Ctrl-C did not reach its script.
+
+The reasons below are from an earlier count, with seven scripts lacking their libraries, and before the last fixes to files, retries, threads and feeds. The cluster was not counted again.
 
 | Reason | Local | Cluster |
 |---|---|---|
