@@ -77,3 +77,10 @@ guesses came up to 16 s late. That is the likely cause, though the full 60 s was
 `benchmarks/teams.py` once failed on full cores with 3,745 tokens used of 3,333, in calls of up to 500. It allowed no call to reach the server after the budget was reached there.
 But each gateway spends a grant of its own, so one can pass its grant while another still has room, and a call can be slow on its way. The promise is one call for each gateway.
 The check now tests that, and reads no clock. It is stricter on the amount, since the old one allowed as many calls over as there were slots, and says nothing of their order.
+
+## Two clocks in one test
+
+A test of a host that queues once saw no guess start for 60 s. It sets the clock by which the host is judged, but the limit on waste kept the real one.
+The test's dropped guesses counted for as long as it had happened to hold them, and its calls for 0.1 s each. A pause of 0.4 or 0.8 s before each drop
+spent the allowance, and failed at the same line. The gateway was right. The test's script now has an allowance to spare, and passes with pauses of 1.5 s.
+So only the host's limit can hold its guesses back, which is what it asserts.

@@ -51,6 +51,7 @@ async def test_a_host_that_queues_gets_few_guesses_and_they_are_drained(attempt,
     monkeypatch.setattr(hosts, "time", clock)
     sim, hub = start_sim(), new_hub()
     script = await attempt(hub, sim.url)
+    script.earn(48)  # Or the limit on waste, which goes by the real clock, could hold guesses back too.
 
     async def call(key, seconds, guesses):
         """The needed call is answered so much later, with these wrong guesses ahead of it."""
