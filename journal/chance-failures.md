@@ -84,3 +84,6 @@ A test of a host that queues once saw no guess start for 60 s. It sets the clock
 The test's dropped guesses counted for as long as it had happened to hold them, and its calls for 0.1 s each. A pause of 0.4 or 0.8 s before each drop
 spent the allowance, and failed at the same line. The gateway was right. The test's script now has an allowance to spare, and passes with pauses of 1.5 s.
 So only the host's limit can hold its guesses back, which is what it asserts.
+
+The likely source of such a pause is Python's collector. A worker that has loaded the whole suite holds 600,000 objects, and a full collection of them took 0.54 to 0.59 s.
+No repeat of one file has that pause, and any test can meet it. The workers now freeze what they have loaded before the first test, so collections pass it by.

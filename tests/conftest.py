@@ -1,5 +1,6 @@
 """Fixtures that tests of every part may use."""
 
+import gc
 import signal
 from contextlib import ExitStack, closing
 
@@ -36,6 +37,12 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(items):
     for item in items:
         item.add_marker(tier_of(item))
+
+
+def pytest_collection_finish():
+    """A collection that walked the whole suite's objects would stop a test, and its servers, for half a second."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.fixture(scope="session")
