@@ -102,6 +102,13 @@ def test_a_gap_or_a_sum_alone_leaves_a_row_data(tmp_path, text):
     assert len(filled(tmp_path, "r.csv", f"city,days,note\n{text}", "{city}")) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each has the shape of a row of data above")
+@pytest.mark.parametrize("text", [",km,\nLima,2,b\nRome,3,c\nBonn,4,d", "A,1,a\nB,1,b\nC,1,c\nYhteensä,3,"])
+def test_one_bare_unit_or_one_sum_is_refused(tmp_path, text):
+    with pytest.raises(UsageError, match="a row of"):
+        filled(tmp_path, "r.csv", f"city,days,note\n{text}", "{city}")
+
+
 def test_joined_files_give_the_rows_of_each(tmp_path):
     assert filled(tmp_path, "r.txt", "\ufeffOslo\n\ufeffLima\n") == [["Oslo"], ["Lima"]]
 
