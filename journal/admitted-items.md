@@ -34,7 +34,7 @@ The models that tested each part left leads. This table has the outcomes of thos
 | script 19 | Modules as they are now | not repeated | An edit parks once it reaches output, a file, a tool or a command: test_modules_and_log_servers.py |
 | script 20 | An older copy of a local run's state repeats side effects | no fix is possible | One disk is the only witness, and its old copy equals a real crash at that point |
 | script 22 | A variable that holds data is taken for a secret | fixed | [changed-secrets.md](changed-secrets.md) |
-| script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is fixed for cancellable quotas, and [otherwise open](early-calls-still-open.md) |
+| script 24 | An agent behind a model's name starts early | within the brief | The user has marked that route. An answer that stays stored is [fixed](bugs/unused_guess_stays_stored.md) |
 | script 26 | A model call overtakes a command | fixed in part, open | [model_call_overtakes_command](bugs/model_call_overtakes_command.md), [an attempt](early-calls-still-open.md) |
 | script 27 | An unlocked `read committed` query may differ when made again; packages' code in a statement is assumed stateless | within the brief (query); not tried (packages) | By reasoning: the script keeps the rows that it had, as if the other commit came just after its read. Writes that copy or overwrite now need [proof](statements-made-again.md). |
 | script 28 | A dead MySQL session behind a proxy; parks at large results | not tried | A wait or a park, by the docs |

@@ -4,7 +4,7 @@
 import dspy
 from inputs import CITIES
 
-dspy.configure(lm=dspy.LM("openai/gpt-4o-mini"))
+dspy.configure(lm=dspy.LM("openai/gpt-4o-mini", store=False))
 
 
 class Guide(dspy.Module):

@@ -6,7 +6,9 @@ import asyncio
 from inputs import CITIES, get_weather
 from pydantic_ai import Agent
 
-forecaster, editor = Agent("openai:gpt-4o-mini", tools=[get_weather]), Agent("openai:gpt-4o-mini")
+settings = {"openai_store": False}
+forecaster = Agent("openai:gpt-4o-mini", tools=[get_weather], model_settings=settings)
+editor = Agent("openai:gpt-4o-mini", model_settings=settings)
 
 
 async def main():

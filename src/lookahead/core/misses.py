@@ -108,8 +108,9 @@ EXPLAINED = {
         "",
     ),
     STORED: (
-        "only lanes can look ahead in this loop, and they start no request whose answer the provider stores",
-        "If nothing refers to the stored answers, send store=False.",
+        "the provider stores the answer, so an unused guess would stay there",
+        "If nothing refers to the stored answers, send store=False. If the server stores none, add harmless=store "
+        "to the mark.",
     ),
     NO_FORK: (
         "only lanes can look ahead in this loop, and the script could not be forked for them, as happens while it has "
