@@ -80,7 +80,7 @@ for number in range(10):
     client = Team(cluster, "tight").client
     sim.script(["hold"])
     run = client.submit(script(text), env=sim.env("tight"))
-    wait_until(lambda: granted(cluster) > 600, 120)
+    wait_until(lambda: sim.log("tight") and granted(cluster) > 600, 120)
     cluster.command("team", "set", "tight", "--budget", "300 tokens/month")
     wait_until(lambda: granted(cluster) < 300, 60)
     sim.release()
@@ -100,7 +100,7 @@ print(*ThreadPoolExecutor(10).map(ask, map(str, range(10))))
     client = Team(cluster, "lowered").client
     sim.script(["hold"])
     run = client.submit(script(text), env=sim.env("lowered"), prefetch=["models"], sequential=True)
-    wait_until(lambda: granted(cluster, "lowered") > 1000, 120)
+    wait_until(lambda: sim.log("lowered") and granted(cluster, "lowered") > 1000, 120)
     cluster.command("team", "set", "lowered", "--budget", "1 tokens/month")
     wait_until(lambda: granted(cluster, "lowered") < 200, 60)
     sim.release()

@@ -69,7 +69,7 @@ def test_a_stream_that_would_die_with_its_gateway_counts_before_its_end_and_once
 
     sim.script(["hold"])
     run = client.submit(scripts.write(streamed), env=sim.env("held"))
-    wait_until(lambda: counted() == [(1, True)], 60)
+    wait_until(lambda: sim.log("held") and counted() == [(1, True)], 60)
     sim.release()
     assert client.wait(run).code == 0
     wait_until(lambda: counted() == [(1, False)], 60)
@@ -88,7 +88,7 @@ def test_a_call_counts_once_though_its_gateway_and_its_runner_are_lost_together(
 
     sim.script(["hold"])
     run = client.submit(script, env=sim.env("whole"))
-    wait_until(lambda: stored("SELECT FROM lookahead.open_tries"), 120)
+    wait_until(lambda: sim.log("whole") and stored("SELECT FROM lookahead.open_tries"), 120)
     sim.release()
     assert client.wait(run).code == 0
     wait_until(lambda: not stored("SELECT FROM lookahead.open_tries"), 60)
