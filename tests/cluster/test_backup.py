@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import closing, suppress
+from io import FileIO
 from pathlib import Path
 
 import psutil
@@ -19,11 +20,12 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.cluster import layout
-from lookahead.cluster.backup import backup, restore
+from lookahead.cluster.backup import Login, backup, restore
 from lookahead.cluster.programs import postgres_folder
 from lookahead.core.api import Conflict
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
+from lookahead.store.schema import Schema
 
 RELEASED = gzip.decompress((Path(__file__).with_name("released") / "0.1.0.sql.gz").read_bytes()).decode()
 MARKS = """
@@ -259,3 +261,28 @@ def test_a_restored_run_does_not_repeat_what_it_did_after_the_backup(replicas, s
         cluster.command("start", "gateway1")
         assert client.wait(client.resume("r").id).code == 75
     assert marks.read_text() == "ran\n"
+
+
+def test_a_restore_is_whole_though_its_writes_are_cut_short(replicas, tmp_path, monkeypatch):
+    """A write to a full pipe returns early if the process is stopped and continued, as by Ctrl-Z and `fg`."""
+
+    class Interrupted(FileIO):
+        def write(self, data):
+            return super().write(data[:1000])
+
+    def start(*arguments, start=Login.start, **options):
+        process = start(*arguments, **options)
+        if process.stdin:
+            with process.stdin as pipe:
+                process.stdin = Interrupted(os.dup(pipe.fileno()), "w")
+        return process
+
+    store, file = replicas.new_database(), tmp_path / "store.backup"
+    config = layout.create(tmp_path / "cluster", postgres=replicas.conninfo(store))
+    replicas.sql(Schema().program, store)
+    replicas.sql("INSERT INTO forgotten VALUES ('kept', '')", store)
+    backup(config, file)
+    replicas.sql("DROP SCHEMA lookahead CASCADE", store)
+    monkeypatch.setattr(Login, "start", start)
+    restore(config, file, True)
+    assert replicas.sql("SELECT id FROM forgotten", store) == [("kept",)]

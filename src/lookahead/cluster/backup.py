@@ -18,7 +18,7 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from io import FileIO
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
@@ -204,9 +204,13 @@ def _add_objects(objects: backup_objects.Copier, source: Login, path: Path, file
 
 
 def _end(config: Config, file: FileIO, mark: bytes) -> None:
-    trailer = _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark
-    while trailer:
-        trailer = trailer[file.write(trailer) :]
+    _write(file, _digest(file, file.seek(0, os.SEEK_END)) + config.data_keys("backup check")[-1] + mark)
+
+
+def _write(unbuffered: IO[bytes], data: bytes) -> None:
+    """One write may take only a part, as when the process is stopped and continued."""
+    while data:
+        data = data[unbuffered.write(data) :]
 
 
 def save_replaced(config: Config, path: Path) -> bool:
@@ -377,12 +381,12 @@ def _load(target: Login, file: FileIO, before: str, after: list[str]) -> None:
     with target.start("psql", *_PSQL, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0) as sql:
         assert sql.stdin
         with suppress(BrokenPipeError):
-            sql.stdin.write(f"BEGIN; {before}".encode())
+            _write(sql.stdin, f"BEGIN; {before}".encode())
         with _read(target.folder, file, sql.stdin) as reader:
             complaint = reader.communicate()[1]
         if not reader.returncode:
             with suppress(BrokenPipeError):
-                sql.stdin.write(";\n".join(["SET search_path = lookahead", *after, "COMMIT;"]).encode())
+                _write(sql.stdin, ";\n".join(["SET search_path = lookahead", *after, "COMMIT;"]).encode())
         if reader.returncode > 0 and b"Broken pipe" not in complaint:
             raise _not_whole(file.name, complaint.decode(errors="replace"))
         _finish(sql)
