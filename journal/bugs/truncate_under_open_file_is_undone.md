@@ -2,6 +2,7 @@
 
 - **Found by:** A model that tested the core
 - **How it showed:** A script wrote `abcdef`, truncated the file to 2 bytes by name and was killed. After the resume the file held `abcdef`, with exit code 0.
-- **Cause:** Not traced. By reading, replay's scratch copy gets only what goes through the handle.
-- **Fix:** Open. None has been tried.
-- **Test:** `tests/script/test_descriptors_still_open.py::test_a_resume_keeps_a_change_to_an_open_file`, which is expected to fail.
+- **Cause:** Replay's scratch copy got only what went through its own handle, and could be written over the real file before replay had passed the truncation. The same held for a second `open` with `w`, and for a truncation through another handle.
+- **Fix:** Each truncation is passed on to the file's other scratch copies. A copy waits until replay has passed the recorded truncations and opens of its file.
+- **Test:** `tests/script/test_behind_file_objects.py::test_a_resume_keeps_the_truncation_of_an_open_file`. 23 of its 36 cases failed.
+- **Cost:** None in a live run.

@@ -22,6 +22,8 @@ def libraries(folder, source, learnt=(), **modules):
         ("from dotenv import load_dotenv\nload_dotenv()\nimport openai", set()),
         ("import os, httpx\nos.environ['OMP_NUM_THREADS'] = '1'\nimport numpy", {"httpx"}),
         ("import sys\nsys.path.insert(0, 'vendor')\nimport httpx", set()),
+        ("import sys, httpx\nsys.path.insert(0, 'vendor')\nimport h11", set()),
+        ("import httpx\nfrom sys import path\npath.insert(0, 'vendor')\nimport h11", set()),
         ("if False:\n    import pandas\ndef f():\n    import numpy", set()),
         ("import logging.config\nlogging.config.dictConfig({'version': 1})\nimport openai", set()),
         ("import logging\nlogging.setLoggerClass(Mine)\nimport openai", set()),

@@ -155,7 +155,23 @@ child.wait()
     assert attempts.finish() == "b'abc'\n"
 
 
-@OPEN
-def test_psutil_finds_a_replayed_command(attempts):
-    crash(attempts, "import psutil\nchild = start(':'); seen = bool(psutil.Process(child.pid)); go(), child.wait()")
+PROC_LOOKS = {
+    "psutil": "seen = psutil.Process(child.pid).is_running(); go()",
+    "a path": "seen = Path(f'/proc/{child.pid}').exists(); go()",
+    "a listing": "seen = bool(psutil.Process().children()); go()",
+    "a tree that is killed": "top = psutil.Process(child.pid); top.children(recursive=True), top.kill(); seen = True",
+}
+
+
+@pytest.mark.parametrize("name", PROC_LOOKS)
+def test_a_look_in_proc_for_a_replayed_command_parks_until_it_is_settled(attempts, name):
+    crash(attempts, f"import psutil\nchild = start(':')\n{PROC_LOOKS[name]}\nchild.wait()")
+    assert "looks in /proc" in attempts.park()
+    settled = attempts.settle("--not-done")
+    assert (settled.code, settled.stdout) == (0, "True\n"), settled.stderr
+
+
+def test_other_looks_in_proc_beside_a_replayed_command_do_not_park(attempts):
+    look = "seen = psutil.Process().is_running() and psutil.cpu_count() > 0"
+    crash(attempts, f"import psutil\nchild = start(':')\n{look}\ngo(), child.wait(), psutil.pids()")
     assert attempts.finish() == "True\n"

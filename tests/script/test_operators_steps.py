@@ -302,11 +302,14 @@ def test_a_run_that_opened_its_input_by_path_is_verified(attempts):
     assert attempts.cli("verify", "r").code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an exit may stand for a crash")
 def test_a_local_run_that_ends_by_os_exit_has_its_code(attempts):
-    attempts.write("tool(note)(1), os._exit(3)")
+    attempts.write("tool(note)(1), 'MENDED' in os.environ or os._exit(3)")
     attempts.run()
-    assert json.loads(attempts.cli("show", "r", "--json").stdout)["exit_code"] == 3
+    shown = json.loads(attempts.cli("show", "r", "--json").stdout)
+    assert (shown["state"], shown["exit_code"]) == ("finished", 3)
+    assert attempts.cli("resume", "--wait", "r").code == 3, "it may stand for a crash, so it can still be resumed"
+    assert attempts.scripts.cli("resume", "--wait", "r", **attempts.how({"MENDED": ""})).code == 0
+    assert attempts.notes() == ["1"]
 
 
 def test_a_local_run_whose_handler_exited_at_a_sigterm_is_taken_by_resume(attempts):

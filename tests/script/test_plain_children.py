@@ -10,6 +10,14 @@ from support.waiting import wait_until
 
 HEAD = "import os, signal, subprocess, sys\nfrom subprocess import PIPE, Popen\n"
 SAME = {
+    "an exec of what is no path": """
+subprocess.call("true")
+for act in lambda: os.execv(None, ["a"]), lambda: os.execve(None, ["a"], {}), lambda: os.execv(path="a"):
+    try:
+        act()
+    except TypeError as error:
+        print(error)
+""",
     "the default action of SIGPIPE": """
 signal.signal(signal.SIGPIPE, signal.SIG_DFL)
 for _ in range(20):
@@ -154,6 +162,13 @@ with mock.patch("builtins.open", mock.mock_open(read_data="x")) as mocked:
 print([call.args for call in mocked.call_args_list if "/proc" in str(call.args)])
 """
     assert scripts.same(scripts.write(HEAD + source)).code == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+@pytest.mark.parametrize("before", ["", "os.system('echo first')"], ids=["the first command", "a later one"])
+def test_a_command_runs_after_the_script_has_become_another_user(scripts, before):
+    script = scripts.write(f"import os\n{before}\nos.setuid(65534)\nprint(os.system('id -u'))")
+    assert scripts.same(script).stdout.endswith("65534\n0\n")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's terminal for output cannot be read")

@@ -58,3 +58,25 @@ def test_it_parks_if_the_streams_end_was_not_known(attempts, cache, read, rule):
     cache.execute_command("ACL", "SETUSER", "default", rule)
     _, stderr, code = kill_and_resume(attempts, cache, read)
     assert code == 75 and "would miss those" in stderr, stderr
+
+
+def test_a_subclass_hears_only_of_the_scripts_own_commands(attempts, cache):  # noqa: F811
+    source = """
+import asyncio, redis, redis.asyncio
+heard, options = [], dict(host="127.0.0.1", port=PORT)
+
+def hearing(base):
+    class Hearing(base):
+        def parse_response(self, connection, name, **options):
+            return heard.append(name) or super().parse_response(connection, name, **options)
+    return Hearing(**options)
+
+async def read():
+    async with hearing(redis.asyncio.Redis) as client:
+        await client.xread({"results": "$"}, block=1), await client.ping()
+
+(client := hearing(redis.Redis)).xread({"results": "$"}, block=1), client.ping(), asyncio.run(read())
+print(*heard)
+"""
+    attempts.write(HEAD + source)
+    assert attempts.finish(env={"PORT": str(cache.port)}) == "XREAD PING XREAD PING\n"

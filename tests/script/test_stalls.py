@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lookahead.core import breaks
-from lookahead.core.messages import Granted, Part
+from lookahead.core.messages import CALM, Granted, Part
 from lookahead.script.boundary import slot_waits, stalls
 from lookahead.script.boundary.slot_waits import SlotWaits
 from lookahead.script.threads.strands import Strand
@@ -87,12 +87,41 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
     assert stalls.outwait(over(link), 1e5, lambda more: more == 7)
 
 
-UNHELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks about no stall, so it knows of no move")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+
+
+@pytest.mark.parametrize(
+    ("keys", "is_own", "has_command"),
+    [
+        pytest.param(["read"], True, True, id="a read"),
+        pytest.param(["effect.ended", "read"], True, False, id="a read after a side effect"),
+        pytest.param(["effect.ended"], True, False, id="an ended side effect"),
+        pytest.param(["effect.open"], True, False, id="a side effect"),
+        pytest.param(["read"], False, False, id="its maker only sleeps"),
+        pytest.param(["effect.ended", "read"], True, True, id="beside a command", marks=OPEN),
+    ],
+)
+def test_a_timers_thread_is_owed_a_stall_that_has_held_up_its_makers_calls(monkeypatch, keys, is_own, has_command):
+    def wait(_, until):
+        deadlines.append(until)
+        for key, inbox in link.inboxes.items():
+            inbox.append(Part(key, 0, b"0" if key.startswith(f"{CALM}0.") else b"7", True))
+
+    monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
+    monkeypatch.setattr(stalls.awaited, "by_strand", lambda _: [])
+    monkeypatch.setattr(stalls, "has_children", lambda: has_command)
+    link, deadlines = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({"read", "effect.open"})), []
+    gateway, maker, worker = over(link), Strand(0), Strand(1)
+    gateway.steps.strands.of.return_value.maker.return_value, worker.lineage = maker, (0,)
+    for key in keys:
+        link.slot_waits.begin(maker if is_own else worker, key)
+    assert stalls._owed_to_thread(gateway, threading.Timer(10, print), 10, 0.0) == 7
+    assert (deadlines != [None]) == ("effect.open" in keys), "beside a side effect it does not wait out a stall"
 
 
 @pytest.mark.parametrize(
     ("left_at", "through_stalls"),
-    [(float("inf"), True), (116.0, True), pytest.param(116.0, False, marks=UNHELD)],
+    [(float("inf"), True), (116.0, True), (116.0, False)],
     ids=["still waiting", "sent", "a threading.Timer that may be timing something else"],
 )
 def test_a_timer_leaves_out_a_stall_and_then_a_wait_for_a_slot(monkeypatch, left_at, through_stalls):

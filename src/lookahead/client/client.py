@@ -19,7 +19,7 @@ from lookahead.client.remote import Remote
 from lookahead.core import config, job, login
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.budgets import GROUPS
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import SUDDEN, UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD, OUTPUT
@@ -312,7 +312,7 @@ class Client:
     def resume(self, run_id: str) -> Run:
         """Start a run again from what it has saved, without waiting for it. An active run is left alone."""
         run = self.show(run_id)
-        if run.state == "finished":
+        if run.state == "finished" and not (run.ending and SUDDEN in run.ending.notes):
             raise Conflict(f"run {run_id} has finished: see its output with `lookahead logs`, or use a new run id")
         if run.state == "parked" and _unknown_call(run) not in (None, OUTPUT, LOST_RECORD):  # The store keeps the last.
             raise Conflict(f"run {run_id} is parked on a call whose outcome is unknown: use `lookahead settle`")

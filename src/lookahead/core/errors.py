@@ -13,6 +13,8 @@ PARKED = 75
 """The exit code of a run that cannot go on until someone settles it."""
 STOPPED = "stopped"
 """In the notes of an ending: a local script failed as it handled a signal, and can go on."""
+SUDDEN = "sudden"
+"""In the same: it failed by `os._exit`. That may stand for a crash, so it can be resumed."""
 
 
 class UsageError(Exception):

@@ -3,7 +3,8 @@
 A library qualifies if it is listed here, if the script or one of its own modules imports it, and if nothing can have
 changed the environment, the search path, logging or a standard module by then. That is read from the source. An import
 at the top of a module is sure to happen. One under an `if` or in a function is made early only once a run of the same
-program has made it.
+program has made it. Nothing is imported early for a script that changes its search path at any point, since a library's
+import also brings modules that Python would load later, and would then find elsewhere.
 """
 
 from __future__ import annotations
@@ -39,6 +40,7 @@ _CHANGES_IMPORTS = re.compile(
     rb"|logging\.config|dictConfig|fileConfig|setLoggerClass|loggerDict|warnings\.|builtins\.|addaudithook"
     rb"|\b(?:http\.client|json|socket|ssl|time)\.\w+\s*=(?!=)"
 )
+_CHANGES_PATH = re.compile(rb"sys\.path\b|from\s+sys\s+import\b[^\n]*\bpath\b")
 _MOST_MODULES = 200
 _PARSING = threading.Lock()  # Python 3.11 raises SystemError if two threads' parses interleave.
 
@@ -69,6 +71,8 @@ def plan(
     sure = set(_Walk(search_path, _steps, may_read).from_start(script, module))
     everywhere = _Walk(search_path, _all_imports, may_read)
     possible = set(everywhere.from_start(script, module)) - sure
+    if everywhere.changes_path:
+        return Plan((), ())
     if everywhere.is_wary:  # Nothing says whether the change comes before such an import or after it.
         possible.clear()
     found = sure | possible.intersection(learnt)
@@ -92,6 +96,7 @@ class _Walk:
     ) -> None:
         self._search_path, self._steps, self._may_read = search_path, steps, may_read
         self._seen: set[str] = set()
+        self.changes_path = False
         self._wary = False  # Some code seen so far could change what an import does.
         self._stopped = False  # And it may have run.
 
@@ -118,6 +123,7 @@ class _Walk:
         except OSError:
             return
         self._wary |= _changes_imports(source)
+        self.changes_path |= _CHANGES_PATH.search(source) is not None
         for step in self._steps(source):
             self._stopped |= (step is None and self._wary) or len(self._seen) > _MOST_MODULES
             if self._stopped:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from lookahead.core import unrecorded, vault
-from lookahead.core.errors import STOPPED, UsageError
+from lookahead.core.errors import STOPPED, SUDDEN, UsageError
 from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, absolute, run_folder, state_folder
 from lookahead.core.wire import pack, unpack
@@ -412,8 +412,9 @@ def expire(seconds: float = 0.2) -> None:
 
 
 def _may_go_on(ending: Ending) -> bool:
-    """A script that a limit or a signal ended, such as Ctrl-C's, can be resumed."""
-    return bool(ending.park) or ending.code < 0 or ending.has_passed_limit or STOPPED in ending.notes
+    """A script that a limit, `os._exit` or a signal ended, such as Ctrl-C's, can be resumed."""
+    is_cut_short = STOPPED in ending.notes or SUDDEN in ending.notes
+    return bool(ending.park) or ending.code < 0 or ending.has_passed_limit or is_cut_short
 
 
 def _has_exited(folder: str) -> bool:

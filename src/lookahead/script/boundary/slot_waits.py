@@ -25,17 +25,19 @@ if TYPE_CHECKING:
     from lookahead.script.threads.strands import Strand
 
 _MOST_ENDED = 1024  # Calls that are remembered for one strand. All strands are swept after so many more.
+_SHORTEST_MOVE = 0.25  # Seconds. A gateway always hears of a call a little late.
 _MEMORY = 600.0  # Seconds for which a strand with no call under way is remembered.
 
 
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "born", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
+    __slots__ = "asked", "born", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
 
     def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
         self.key, self.needed, self.ended = key, monotonic(), inf
+        self.asked = self.needed  # By the script. A gateway that has since taken the run over heard of it later.
         self.left = self.needed if key else inf
         self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
         self.born = strand.born
@@ -115,6 +117,16 @@ def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times
         call = by_key[key]
         call.needed, call.left, call.ended = (now - float(age) for age in ages)
     return others
+
+
+def from_when_asked(call: Times) -> Times:
+    """Return the same call, with the time before its present gateway had heard of it as part of its wait there."""
+    if call.needed <= call.asked + _SHORTEST_MOVE:
+        return call
+    from copy import copy
+
+    (whole := copy(call)).needed = call.asked
+    return whole
 
 
 def lag(calls: list[Times], setter: Strand) -> float:

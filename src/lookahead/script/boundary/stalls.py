@@ -22,6 +22,7 @@ from lookahead.core.messages import CALM, LEAST_DELAY, Call, Leave, Need, Part
 from lookahead.process import origin
 from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
 from lookahead.script.boundary import awaited, slot_waits, transfers
+from lookahead.script.ordering.writes import has_children
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False
@@ -191,6 +192,8 @@ class Timer:
         since = max(self._since, breaks.ended_at) if self.through_stalls else self._since
         is_unbroken = self._is_whole and since == self._since
         lag = slot_waits.lag(calls, self._setter) if self._setter and is_unbroken else 0.0
+        if not self.through_stalls:
+            calls, deciding = ([*map(slot_waits.from_when_asked, each)] for each in (calls, deciding))
         queued = slot_waits.time_owed(self._seconds, since, calls + workers, workers or deciding, lag)
         owed = max(self._owed, stalled, queued if queued and self._is_held_by(calls, bool(workers)) else 0.0)
         if not owed:
@@ -237,10 +240,11 @@ def _own_timer(gateway: Gateway, seconds: float, since: float, jobs: list[Any] |
     return Timer(gateway, seconds, since, strand, jobs, where, subject if where or strand.is_scripts_job else None)
 
 
-def _settle(gateway: Gateway, timer: Timer) -> float:
+def _settle(gateway: Gateway, timer: Timer, outwaits: bool = True) -> float:
     try:
         if not timer.is_known():
-            gateway.link.wait(timer.is_known, None if timer.through_stalls else monotonic() + _SHORTEST_STALL)
+            is_patient = outwaits and timer.through_stalls
+            gateway.link.wait(timer.is_known, None if is_patient else monotonic() + _SHORTEST_STALL)
     finally:
         owed = timer.close()
     return owed
@@ -314,9 +318,10 @@ def outwait(
 
 
 def _owed_to_thread(gateway: Gateway, thread: Any, seconds: float, since: float) -> float:
-    """A `threading.Timer` is held like an alarm of its maker's. A stall holds it only if it is timing reads.
+    """A `threading.Timer` is held like an alarm of its maker's. A stall holds it too, unless it may be a watchdog.
 
-    Otherwise it may be a command's watchdog, and `overdue` sees to the side effects.
+    That is if a command is running, and the maker waits for more than reads. If it runs out amid a stall while a side
+    effect has no answer, it goes off, and `overdue` parks the run.
     """
     own = gateway.steps.strands.of(thread)
     maker = own and own.maker()
@@ -324,8 +329,9 @@ def _owed_to_thread(gateway: Gateway, thread: Any, seconds: float, since: float)
         return 0.0
     jobs, calls = awaited.by_strand(maker), gateway.link.slot_waits.covered(maker.name, since)
     awaits_calls = jobs != [] or any(call.makers[-1] == maker.name for call in calls)
-    through_stalls = awaits_calls and not any(call.is_effect for call in calls)
-    return _settle(gateway, Timer(gateway, seconds, since, maker, jobs, through_stalls=through_stalls))
+    through_stalls = (awaits_calls and not any(call.is_effect for call in calls)) or not has_children()
+    timer = Timer(gateway, seconds, since, maker, jobs, through_stalls=through_stalls)
+    return _settle(gateway, timer, outwaits=not any(call.is_effect and call.ended == _NEVER for call in calls))
 
 
 def hold_threads(gateway: Gateway, threading: Any) -> None:

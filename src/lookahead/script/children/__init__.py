@@ -10,7 +10,7 @@ shell exit as the process did. A process with no recorded exit is lost, which pa
 
 `lent_pipes` is for input that others read too, and `restarts` says whether a process may start again unaided. Replay
 leaves a command out only if its `environment` is the same, and on another machine only if it changed nothing
-`elsewhere`.
+`elsewhere`. `proc_looks` is for a script that looks for such a command in `/proc`.
 
 `relay` passes on what children print to the script's own stdout and stderr. `leftovers` finds the daemons that a
 command leaves behind. `child`, `spawned` and `programs` make children that run Python keep to the run's quotas.

@@ -15,6 +15,7 @@ from _weakref import ref
 from functools import partial
 
 from lookahead.record import notes
+from lookahead.script.files.raw import buffer_in
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -49,13 +50,15 @@ class Watch:
         act = partial(posix.lseek, self._fd) if file is None else partial(FileIO.seek, file)
         return self._uses.seek(self._handle, self._fd, act, offset, whence)
 
-    def _readinto(self, buffer: Any) -> int | None:
+    def _readinto(self, *args: Any) -> int | None:
+        if (buffer := buffer_in(args)) is None:
+            return FileIO.readinto(self._file(), *args)
         if (data := self._recall(len(buffer))) is not None:
-            memoryview(buffer).cast("B")[: len(data)] = data
+            buffer[: len(data)] = data
             return len(data)
         size = FileIO.readinto(self._file(), buffer)
         if self._uses.has_changed(self._handle, self._fd):
-            self._note(memoryview(buffer).cast("B")[:size])
+            self._note(buffer[:size])
         return size
 
     def _all(self) -> bytes:

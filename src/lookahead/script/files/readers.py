@@ -12,6 +12,7 @@ from _weakref import ref
 from functools import partial
 
 from lookahead.record import notes
+from lookahead.script.files.raw import buffer_in
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -37,14 +38,16 @@ class Reader:
             return FileIO.seek(self._raw, *args)
         return self._uses.seek(self._handle, self._raw.fileno(), partial(FileIO.seek, self._raw), *args)
 
-    def _readinto(self, buffer: Any) -> int | None:
+    def _readinto(self, *args: Any) -> int | None:
+        if (buffer := buffer_in(args)) is None:
+            return FileIO.readinto(self._raw, *args)
         if (data := self._recall()) is not None:
-            memoryview(buffer).cast("B")[: len(data)] = data
+            buffer[: len(data)] = data
             return len(data)
         size = FileIO.readinto(self._raw, buffer)
         self._handle.is_at_end = not size
         if self._has_changed():
-            self._note(bytes(memoryview(buffer).cast("B")[:size]))
+            self._note(bytes(buffer[:size]))
         return size
 
     def _readall(self) -> bytes:

@@ -37,3 +37,14 @@ def pass_on(writer: Handle, data: Any, replayed: dict[int, Handle], is_alone: bo
                 if not found.st_mtime_ns:  # That tells that the script has not written through this one.
                     posix.utime(other.scratch, ns=(0, 0))
                 writer.has_passed_on = True
+
+
+def pass_size(path: str, size: int, replayed: dict[int, Handle], through: Handle | None = None) -> None:
+    """The script has truncated this file, by its name or `through` one of its handles."""
+    for other in [one for one in list(replayed.values()) if path and one.path == path and one is not through]:
+        with lock:
+            if other.scratch >= 0 and other.writes and other.is_whole and not other.appends:
+                was_idle = not posix.fstat(other.scratch).st_mtime_ns
+                posix.ftruncate(other.scratch, size)
+                if was_idle:
+                    posix.utime(other.scratch, ns=(0, 0))

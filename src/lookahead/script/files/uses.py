@@ -10,12 +10,11 @@ from __future__ import annotations
 import os
 import posix
 from _io import FileIO
-from contextlib import suppress
 from functools import partial, wraps
 
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.record import notes
-from lookahead.script.files import raw
+from lookahead.script.files import raw, siblings
 from lookahead.script.patches import set_method, wrap
 
 TYPE_CHECKING = False
@@ -33,7 +32,7 @@ class Uses:
     def __init__(self, operations: Operations, is_on: Callable[[], bool]) -> None:
         self.operations, self._is_on = operations, is_on
         self._recorder, self._handles, self._earlier = operations.recorder, operations.handles, operations.earlier
-        self._has_hooks = False
+        self._has_hooks = self._follows_sizes = False
 
     def install(self) -> None:
         methods: Methods = {"read": self._read, "pread": self._pread, "lseek": self.seek, "pwrite": self.change}
@@ -54,6 +53,30 @@ class Uses:
         for name, method in () if self._has_hooks else methods.items():
             set_method(FileIO, name, self._for_unbuffered(vars(FileIO)[name], method))
         self._has_hooks = True
+
+    def follow_sizes(self) -> None:
+        """On replay, a truncation through one file object has to show through the others of that file."""
+        if self._follows_sizes:
+            return
+        plain, self._follows_sizes = FileIO.truncate, True
+
+        @wraps(plain)
+        def truncate(file: FileIO, /, *args: Any, **kwargs: Any) -> int:
+            try:
+                size = plain(file, *args, **kwargs)
+                self.pass_size(FileIO.fileno(file))
+            except BaseException as error:
+                hide_runtime_frames(error)
+                raise
+            return size
+
+        set_method(FileIO, "truncate", truncate)
+
+    def pass_size(self, fd: int) -> None:
+        """The script has truncated a file through this descriptor."""
+        handle, replayed = self._handles.by_fd.get(fd), self._handles.replayed
+        if handle and replayed and self._is_on() and (found := posix.fstat(fd)).st_ino == handle.backing:
+            siblings.pass_size(handle.path, found.st_size, replayed, handle)
 
     def _for_unbuffered(self, plain: Any, method: Callable[..., Any]) -> Any:
         by_fd, descriptor_of, is_on = self._handles.by_fd, FileIO.fileno, self._is_on
@@ -114,10 +137,7 @@ class Uses:
         return bytes(data)
 
     def _readinto(self, handle: Handle, fd: int, act: Callable[..., int], /, *args: Any) -> int:
-        view = None
-        with suppress(TypeError, ValueError, BufferError):  # It is empty, or the read has an error of its own to give.
-            view = memoryview(*args).cast("B")
-        if view is None:
+        if (view := raw.buffer_in(args)) is None:
             return act(*args)
         by_name = partial(self.read_by_name, fd=fd, size=len(view))
         data, is_made = self.count(handle, self._get, handle, fd, lambda: view[: act(args[0])], by_name)

@@ -14,17 +14,20 @@ import select
 import stat
 import sys
 from contextlib import suppress
+from functools import wraps
 
 from lookahead.core.errors import Blocked
+from lookahead.core.marks import hide_runtime_frames
 from lookahead.process import origin
 from lookahead.record import facts
+from lookahead.script.files.raw import buffer_in
 from lookahead.script.ordering import receiving
 from lookahead.script.ordering.brief_waits import note_means_to_wait
-from lookahead.script.patches import replace, wrap
+from lookahead.script.patches import replace, set_method, wrap
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, MutableMapping
     from typing import Any
 
     from lookahead.script.replay.steps import Steps
@@ -41,6 +44,7 @@ UNKNOWN = -1
 """In place of a count of bytes: how many are left, or how many a command took."""
 
 _COMES_IN_SECONDS = 1.0
+_ROUTED = "read", "readall", "readinto", "seek", "tell"
 _WITHHELD = (
     "the run needs more of its standard input, which only the command that started it can give. Repeat that "
     "command, with the same input and --run-id."
@@ -70,6 +74,7 @@ class Stdin:
         self._lacks = is_withheld
         self._compared: int | None = 0 if is_given_anew else None  # How much of the real input, while that can be.
         self._differs = False
+        self._unbuffered: MutableMapping[io.FileIO, _File] | None = None
         # Earlier records have no reads of the descriptor, which must not use up those of `sys.stdin`.
         self._identity = None if steps.lacks.descriptor_reads else _identity(0)
         wrap(os, "read")(self._read_descriptor)
@@ -132,10 +137,22 @@ class Stdin:
         if self._is_input(fd) and raw.readable() and self._is_input(0) and (fd == 0 or _kind() == stat.S_IFIFO):
             recorded = _File(self.read)
             recorded.move = self._seek
-            for name in "read", "readall", "readinto", "seek", "tell":
+            if raw is file:
+                self._route_unbuffered(file, recorded)
+            for name in () if raw is file else _ROUTED:
                 setattr(raw, name, getattr(recorded, name))
             return file
         return receiving.watch(file)
+
+    def _route_unbuffered(self, file: io.FileIO, recorded: _File) -> None:
+        """A method set on one file would either keep it open for good, or let it close before the read."""
+        if self._unbuffered is None:
+            from weakref import WeakKeyDictionary
+
+            self._unbuffered = WeakKeyDictionary()
+            for name in _ROUTED:
+                _route(name, self._unbuffered)
+        self._unbuffered[file] = recorded
 
     def _is_input(self, fd: int) -> bool:
         return self._identity is not None and _identity(fd) == self._identity
@@ -303,6 +320,21 @@ class Stdin:
         return line.removesuffix("\n")
 
 
+def _route(name: str, files: MutableMapping[io.FileIO, _File]) -> None:
+    plain = vars(io.FileIO)[name]
+
+    @wraps(plain)
+    def call(file: io.FileIO, /, *args: Any) -> Any:
+        try:
+            recorded = files.get(file) if type(file) is io.FileIO and not file.closed else None
+            return plain(file, *args) if recorded is None else getattr(recorded, name)(*args)
+        except BaseException as error:
+            hide_runtime_frames(error)
+            raise
+
+    set_method(io.FileIO, name, call)
+
+
 def _kind() -> int:
     try:
         return stat.S_IFMT(posix.fstat(0).st_mode)
@@ -369,7 +401,9 @@ class _File(io.FileIO):
         data, self._rest = self._rest + self._read(-1), b""
         return data
 
-    def readinto(self, buffer: Any, /) -> int:
+    def readinto(self, *args: Any) -> int:
+        if (buffer := buffer_in(args)) is None:
+            return super().readinto(*args)
         data = self.read(len(buffer))
         buffer[: len(data)] = data
         return len(data)

@@ -6,6 +6,7 @@ Each `$` is therefore replaced by its stream's last id, which is saved before th
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
+from functools import cache
 from typing import Any
 
 from lookahead.process import origin
@@ -35,6 +36,21 @@ def open_ends(args: tuple[Any, ...]) -> dict[int, Any]:
     return {place: args[place - count] for place in range(-count, 0) if words[place] == "$"}
 
 
+def _bare(client: Any) -> Any:
+    """Return the same client without the methods of the script's subclass, which must not hear of our commands."""
+    base = next(kind for kind in type(client).__mro__ if kind.__module__.startswith("redis."))
+    if base is type(client):
+        return client
+    bare: Any = object.__new__(_never_closing(base))
+    bare.__dict__ = vars(client)
+    return bare
+
+
+@cache
+def _never_closing(base: type) -> type:
+    return type(base.__name__, (base,), {"__del__": lambda _: None})
+
+
 class Wait:
     """One call that has such ends. Make it on replay too, since such calls are counted."""
 
@@ -42,21 +58,21 @@ class Wait:
         self._steps, self._args, self._refusal = port.steps, args, refusal
         self._fact = facts.STREAM_ENDS.of(port.name_next(f"xread {port.digest(args).hex()[:16]}"))
 
-    def make(self, send: Callable[..., Any], options: dict[str, Any]) -> Any:
+    def make(self, send: Callable[..., Any], client: Any, options: dict[str, Any]) -> Any:
         if (ids := self._earlier_ids()) is None:
             try:
-                ids = self._note([send(*query, NEVER_DECODE=True) for query in self._queries()])
+                ids = self._note([send(_bare(client), *query, NEVER_DECODE=True) for query in self._queries()])
             except self._refusal:
                 ids = self._note([])
-        return send(*self._with(ids), **options)
+        return send(client, *self._with(ids), **options)
 
-    async def make_async(self, send: Callable[..., Any], options: dict[str, Any]) -> Any:
+    async def make_async(self, send: Callable[..., Any], client: Any, options: dict[str, Any]) -> Any:
         if (ids := self._earlier_ids()) is None:
             try:
-                ids = self._note([await send(*query, NEVER_DECODE=True) for query in self._queries()])
+                ids = self._note([await send(_bare(client), *query, NEVER_DECODE=True) for query in self._queries()])
             except self._refusal:
                 ids = self._note([])
-        return await send(*self._with(ids), **options)
+        return await send(client, *self._with(ids), **options)
 
     def make_once(self, act: Callable[[], Any]) -> Any:
         """For a pipeline, whose earlier commands may wait too, so that nothing says where its streams will end."""
