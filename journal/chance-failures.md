@@ -87,3 +87,20 @@ So only the host's limit can hold its guesses back, which is what it asserts.
 
 The likely source of such a pause is Python's collector. A worker that has loaded the whole suite holds 600,000 objects, and a full collection of them took 0.54 to 0.59 s.
 No repeat of one file has that pause, and any test can meet it. The workers now freeze what they have loaded before the first test, so collections pass it by.
+
+## Delays in every socket and thread
+
+About 3,000 tests ran with random delays of up to 80 ms before each ready socket, job and thread. Parts of them also ran with each process paused for up to 0.8 s.
+
+| Test | Cause | Change |
+|---|---|---|
+| Two constructs that allow no wrong call | A pass ran between two answers of one wave, and bet on the rest at odds of 48% and 79%, as designed. Any construct with a second wave could meet that | Where no waste is allowed, such a pass still starts its sure calls, but its bets wait for a pass that has seen the whole wave |
+| Three gateways fill a quota | The calls of 0.1 s could be over before the shares had settled, so the peak was 7 to 9 of 10 | The first calls are held until the quota is full |
+| A conversation in a library costs one wrong guess | That held only because the run was over before a second snapshot | The script allows one snapshot. Its first pass must make exactly one wrong guess, and all its passes at most seven |
+| A download of 69 MB | httpx's default timeout of 5 s | It has 100 s |
+
+The conversation shows a cost of the product. With calls of up to 1 s, later snapshots and lanes guess wrongly again: up to 11 wrong calls for 8 needed ones.
+The output is right, and only the general limit on waste bounds the cost. That was not changed.
+
+Three kinds of failure were put down to the method, and left. A delay that is a sleep counts as a wait of the script's, which makes its early lookups stale.
+A gateway that is paused again and again hands its runs to others, which the stand-in runner does not expect. And a patched socket makes a function not closed.

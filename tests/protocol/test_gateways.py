@@ -240,7 +240,11 @@ async def test_three_gateways_stay_within_the_quota_and_fill_it(start_rig, start
         (await rig.begin(f"idle at {at}", at)).finish()
         await rig.result(f"idle at {at}", at)
     attempts = [await rig.begin(f"run{number}", at) for number, at in enumerate(rig.names * 2)]
-    await asyncio.gather(*map(script, attempts))
+    sim.script(["hold"] * slots)  # Short calls could all be over before the shares have settled.
+    working = asyncio.gather(*map(script, attempts))
+    await until(lambda: running(sim) == slots)
+    sim.release()
+    await working
     assert (sim.stats()["peak"], sim.stats()["refused"]) == (slots, 0)
 
 

@@ -137,7 +137,7 @@ print([one(prompt) for prompt in PROMPTS])""",
 
 def check(scripts, source, waves, **how):
     folder = scripts.write(LIBRARY, "site-packages/agentkit.py").parent
-    check_waves(
+    return check_waves(
         scripts,
         START.format(str(folder)) + source + "\n",
         waves,
@@ -155,10 +155,25 @@ def test_first_calls_that_a_library_makes_side_by_side_overlap_with_the_rest(scr
     check(scripts, LOOP.format("kit.side_by_side(prompt)"), [8])
 
 
-@pytest.mark.parametrize(("method", "wasted"), [("say", 1), ("say_then_note", 7)])
-def test_a_conversation_costs_at_most_one_round_of_wrong_guesses(scripts, method, wasted):
-    prompts = 'PROMPTS += [f"And now number {n}, please" for n in range(4)]\n'
-    check(scripts, prompts + "chat = kit.Chat()\n" + LOOP.format(f"chat.{method}(prompt)"), [], wasted=wasted)
+# The longer the calls take, the more snapshots and lanes there are, and each makes its own wrong guesses.
+CHAT = """
+from lookahead.core import marks
+if runtime := marks.runtime:
+    runtime.liaison.must_not_fork = lambda: sum(runtime.journal.ledger.counts.values()) > 1
+PROMPTS += [f"And now number {n}, please" for n in range(4)]
+chat = kit.Chat()
+"""
+
+
+@pytest.mark.parametrize("method", ["say", "say_then_note"])
+def test_a_conversation_costs_a_snapshot_at_most_one_round_of_wrong_guesses(scripts, method):
+    check(scripts, CHAT + LOOP.format(f"chat.{method}(prompt)"), [], wasted=7)
+
+
+def test_a_pass_that_notices_a_conversation_makes_only_one_wrong_guess(scripts):
+    """Only the first call and the first pass's guesses quote no answer. How many passes follow depends on time."""
+    asked = check(scripts, CHAT + LOOP.format("chat.say(prompt)"), [2], wasted=7)
+    assert sum("<" not in prompt for prompt in asked) == 2
 
 
 @pytest.mark.parametrize("draw", ["np.random.randint(10**6)", "rng.integers(10**6)", "frame.sample().a.item()"])

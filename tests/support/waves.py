@@ -49,7 +49,43 @@ from lookahead.script.calls import body
 body._AGENT_STARTS_IN *= 30
 policy.PATIENCE *= 1e9
 trials.Trials.is_due = lambda *_: False
+{}
 main()
+"""
+# A pass that has seen only some answers of a wave may rightly bet on the rest. So its sure calls start as usual, and
+# its doubtful ones wait for a pass that has seen them all.
+NO_BETS_WITHIN_A_WAVE = """
+from lookahead.agent import knowledge
+
+class Knowledge(knowledge.Knowledge):
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.heard, self.saw_part, self.owes_pass = {}, False, False
+
+    def has_part(self):
+        return any(len(keys) < int(wave.split()[0]) for wave, keys in self.heard.items())
+
+    def wake_if_whole(self):
+        if self.owes_pass and not self.has_part():
+            self.is_awake, self.owes_pass = True, False
+
+    def add_result(self, key, parts):
+        if wave := parts[0].head and dict(parts[0].head.headers).get("Wave"):
+            self.heard.setdefault(wave, set()).add(key)
+        super().add_result(key, parts)
+        self.wake_if_whole()
+
+    def fall_asleep(self):
+        super().fall_asleep()
+        self.saw_part, self.owes_pass = self.has_part(), False
+
+    def take_report(self, report):
+        is_outdated = super().take_report(report)
+        self.owes_pass = has_bets = self.saw_part and any(odds < policy.SURE for _, odds in report.wanted.values())
+        self.wake_if_whole()
+        return is_outdated or has_bets
+
+knowledge.Knowledge = Knowledge
 """
 
 
@@ -64,7 +100,7 @@ class Waves(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.asked, self.files, self.stalled = [], {}, None
         self._ends = [sum(waves[: index + 1]) for index in range(len(waves))]
-        self._changed = threading.Condition()
+        self._changed, self.answering = threading.Condition(), threading.local()
         # The same files on another port, for side effects that must not count as changing the model's server.
         self._files = ThreadingHTTPServer(("127.0.0.1", 0), lambda sock, peer, _: _Handler(sock, peer, self))
         self.env = {"WAVES": self.url, "FILES": f"http://127.0.0.1:{self._files.server_port}"}
@@ -83,6 +119,8 @@ class Waves(ThreadingHTTPServer):
         with self._changed:
             self.asked.append(prompt)
             end = next((end for end in self._ends if end >= len(self.asked)), 0)
+            if end:
+                self.answering.wave = f"{end - max(one for one in [0, *self._ends] if one < end)} calls up to {end}"
             self._changed.notify_all()
             if not self._changed.wait_for(lambda: self.stalled or len(self.asked) >= end, PATIENCE):
                 self.stalled = f"waited for {end} calls, and got {self.asked}"
@@ -99,6 +137,8 @@ class _Handler(BaseHTTPRequestHandler):
         body = json.dumps(answer).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
+        if wave := vars(self.server.answering).pop("wave", None):
+            self.send_header("Wave", wave)
         self.end_headers()
         self.wfile.write(body)
 
@@ -108,11 +148,11 @@ class _Handler(BaseHTTPRequestHandler):
 
 def check_waves(scripts, source, waves, *args, **kwargs):
     """The script prints what it does under plain Python, its calls come in these waves, and few others are made."""
-    check_server(scripts, source, lambda plain: Waves(waves), *args, **kwargs)
+    return check_server(scripts, source, lambda plain: Waves(waves), *args, **kwargs)
 
 
 def check_server(scripts, source, server_for, snapshot_after=0, wasted=0, stdin="", timed=False, options=()):
-    """The same for any such server, which is made from the prompts of a plain run."""
+    """The same for any such server, which is made from the prompts of a plain run. Returns what it was asked."""
     scripts.write(TOOLS, "wave_tools.py")
     script = scripts.write("from wave_tools import ask, read, write\n" + source)
     with Waves() as plain_server:
@@ -120,10 +160,13 @@ def check_server(scripts, source, server_for, snapshot_after=0, wasted=0, stdin=
     assert plain.code == 0, plain.stderr
     with server_for(plain_server.asked) as server:
         env = {**server.env, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
-        program = {} if timed else {"program": [sys.executable, "-c", UNTIMED]}
+        # A wrong guess may be hung up on, and then its wave would never be whole.
+        untimed = UNTIMED.format("" if wasted else NO_BETS_WITHIN_A_WAVE)
+        program = {} if timed else {"program": [sys.executable, "-c", untimed]}
         ahead = scripts.ahead(script, options=["--run-id=waves", *options], env=env, stdin=stdin, **program)
     assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
     unneeded = len(server.asked) - len(plain_server.asked)
     if server.stalled or unneeded > wasted:
         why = scripts.cli("explain", "waves").stdout
         raise AssertionError(f"{server.stalled or server.asked}\n{why}")
+    return server.asked

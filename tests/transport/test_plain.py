@@ -133,11 +133,11 @@ SCRIPTS = {
     "downloads too large to save": """
         import hashlib, httpx, requests, urllib.request
         for get, path in (requests.get, "/read/large"), (httpx.get, "/large-chunks"):
-            print(hashlib.md5(get(URL + path).content).hexdigest())
+            print(hashlib.md5(get(URL + path, timeout=100).content).hexdigest())
         with urllib.request.urlopen(URL + "/large") as response:
             print(response.read(5))
         socket.create_connection = lambda *args, plain=socket.create_connection, **more: plain(*args, **more)
-        print(len(httpx.get(URL + "/large").content))
+        print(len(httpx.get(URL + "/large", timeout=100).content))
     """,
 }
 LARGE = bytes(range(256)) * (MAX_RESULT // 256 + 9000)
