@@ -96,7 +96,6 @@ def test_an_edit_that_leaves_items_out_parks_before_a_request_has_their_ids(plac
     assert (place.settle("--not-done").code, place.seen) == (0, Counter("abc"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only requests are searched for such ids")
 def test_an_edit_that_leaves_items_out_gives_no_command_their_ids(place):  # noqa: F811
     work = SKIPS + 'os.system(f"echo {item} > {FOLDER}/{uuid.uuid4()}.report")'
     place.fail_after(work.replace("ITEMS", "a"))

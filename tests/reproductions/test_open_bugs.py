@@ -26,6 +26,7 @@ FIXED = {
     "retry_gives_new_items_old_ids",
     "retry_ignores_commands_folder_and_variables",
     "retry_repeats_files_named_by_tempfile",
+    "retry_repeats_numbered_files",
     "retry_reuses_answers_about_files_it_has_rewritten",
     "sqlite_failed_script_loses_its_pragmas",
     "sqlite_waiting_insert_taken_for_committed",

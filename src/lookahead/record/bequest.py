@@ -124,6 +124,7 @@ def make(run: Run, record: Record, request: str, may_repeat: bool, changed: Sequ
         *map(facts.RETRY_VARIABLES.entry, earlier.variables()),
         *(facts.RETRY_LOGGED.entry((*record, count)) for record, count in earlier.logged().items()),
         facts.RETRY_OUTCOMES.entry(list(earlier.outcomes().items())),
+        facts.RETRY_SOURCES.entry(earlier.sources()),
         facts.RETRY_SENT_NATIVELY.entry(any(inputs[facts.SENT_NATIVELY] + inputs[facts.RETRY_SENT_NATIVELY])),
         *(facts.RETRY_ITEM.entry(tuple(item)) for item in earlier.items()),
     ]
@@ -146,6 +147,8 @@ class _Earlier:
         self._uses: list[notes.Note] = []  # The intents to change a file, and the looks and changes that succeeded.
         self._commands: dict[int, int] = {}  # For each, how often the script had looked at files by its first event.
         self._looks = 0
+        self._last_asked = ""  # By a step outside any tool.
+        self._sources: dict[str, str] = {}  # By path: what that was when the file was complete.
         self._doubts = OpenDoubts()
         for entry in map(trail.decode, record.trail):
             if not self._doubts.take(entry):
@@ -169,6 +172,7 @@ class _Earlier:
             self.start = entry
         elif type(entry) is Step:
             self.steps[entry.number] = entry
+            self._last_asked = self._last_asked if entry.parent else entry.asked
         elif type(entry) is End:
             self._ends[entry.step] = entry
         elif type(entry) is trail.Strayed:
@@ -187,6 +191,10 @@ class _Earlier:
                     self._commands.setdefault(note.number, self._looks)
                 if note.kind == notes.BEGUN or (note.kind in (notes.SEEN, notes.MADE) and not note.errno):
                     self._uses.append(note)
+                if note.kind == notes.CLOSED:
+                    self._sources.setdefault(note.path, self._last_asked)
+                elif note.kind == notes.MADE and not note.errno and note.key[OPERATION] == "rename":
+                    self._sources[note.key[-1]] = self._sources.pop(note.key[PATH], "")
 
     def began(self) -> int:
         return sum(note.time for note in self._notes[notes.ATTEMPT][:1])
@@ -213,6 +221,11 @@ class _Earlier:
         for asked, before in next(iter(self.inputs[facts.RETRY_OUTCOMES]), ()):
             found[asked] += before[len(found[asked]) :]
         return found
+
+    def sources(self) -> list[tuple[str, str]]:
+        """Each file that it, or a run before it, wrote after a step, and what that step asked."""
+        inherited = dict(next(iter(self.inputs[facts.RETRY_SOURCES]), ()))
+        return [(path, asked) for path, asked in (inherited | self._sources).items() if asked]
 
     def model_results(self) -> dict[str, list[Part]]:
         """The successes among equal calls are numbered anew, so that the retry does not meet the errors between."""

@@ -121,6 +121,7 @@ RETRY_HEADING = Fact("retry heading")  # The fields of a `Heading`.
 RETRY_ITEM = Fact("retry item")  # The fields of an `Item`.
 RETRY_CHOICE = Fact("retry choice")  # The fields of a `Choice`.
 RETRY_LOGGED = Fact("retry logged")  # The source and the text of log records that earlier runs sent, and how many.
+RETRY_SOURCES = Fact("retry sources")  # Pairs: an earlier file, and what was asked last before it was complete.
 RETRY_CHANGED = Fact("retry changed")  # A variable, not named as a credential, that a retry was given anew.
 RETRY_OUTCOMES = Fact("retry outcomes")  # Pairs: what a client asked in the earlier runs, and its outcomes' digests.
 RETRY_DIFFERS = Fact("retry differs")  # The step at which a client had another outcome than those.

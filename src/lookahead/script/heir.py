@@ -26,6 +26,7 @@ from lookahead.record.trail import End, Leg, Step
 from lookahead.script import inputs
 from lookahead.script.files import raw
 from lookahead.script.files.earlier import is_within
+from lookahead.script.free_names import FreeNames
 from lookahead.script.ordering import named_files
 from lookahead.script.replay.steps import Visit
 
@@ -44,6 +45,12 @@ if TYPE_CHECKING:
 _BLIND = ("posixpath", "realpath"), ("pathlib", "resolve"), ("shutil", "rmtree")  # They tell nothing of what is there.
 _LISTINGS = "listdir", "scandir"
 _ALL = "To let it make such side effects without asking, use `lookahead retry --repeat-effects`"
+_IDS_KEY = "retry.ids"
+_IDS = (
+    "This retry has the random ids of run {}, and gives them to other items if it leaves finished ones out. If it "
+    "does, put those back and retry, or start a new run. If each id stands for the same item as before, settle this "
+    "as not done"
+)
 
 
 class Heir:
@@ -56,6 +63,9 @@ class Heir:
         # Those that this retry has yet to come to. A new name beside one may be that file again, as with a time in it.
         self._awaited = {path for path in self._written if not is_within(path, self._removed)}
         self._traces = _traces(self._awaited | (self._removed - self._written))
+        sources = steps.facts.first(facts.RETRY_SOURCES) or ()  # Earlier releases passed on none.
+        self._free_names = FreeNames(pair for pair in sources if pair[0] in self._awaited)
+        steps.listeners.matched.append(lambda visit: self._free_names.note_step(visit.step.asked))
         self._seen: set[str] = set()  # Those of them that it has seen. With "", what it saw cannot be unlearnt.
         self._changed: set[bytes] = set()  # The names of the files that it has changed itself.
         self._new_folders: set[str] = set()
@@ -68,7 +78,6 @@ class Heir:
         for number, item in enumerate(self._items):
             self._left.setdefault(item[:3], []).append(number)
         self._owed = {n: item for n, item in enumerate(self._items) if item.role == EFFECT and not item.is_excused}
-        self._asked = {(item.name, item.asked) for item in self._items if item.role == EFFECT}
         self._suspects: dict[int, Item] = {}  # Not owed any more, but a step for the same URL may still repeat one.
         self._places = {(item.name, _place(item.shown)) for item in self._items if item.role == EFFECT}
         self._equal_calls: set[int] = set()  # The calls of tools that the earlier run made too, after a difference.
@@ -79,6 +88,7 @@ class Heir:
         self._outcomes = None if outcomes is None else {asked: iter(got) for asked, got in outcomes}
         self._has_eras = any(era_of(key)[0] for key in self.keys)
         self._has_acted = False  # It has made a side effect anew, which a lookup may have to see.
+        self._was_freed = False  # A step that had parked it has been settled.
         self._passed = -1  # The last side effect that it has taken.
         for fields in steps.facts.all(facts.RETRY_CHOICE):
             self._apply(Choice(*fields))
@@ -123,22 +133,6 @@ class Heir:
         """Call before a command. Releases that noted no context did note the variables."""
         if variables in self._steps.facts.all(facts.RETRY_VARIABLES):
             self._sure.add(context)
-
-    def check_ids(self, step: Step, request: Request) -> None:
-        """Park before a new side effect holds an id that the earlier run may have given to another item.
-
-        The nth draw is the same in both runs, also if an edit has left finished items out.
-        """
-        if self._owed and (ids := inputs.inherited_ids()) and (step.name, _addressed(step).asked) not in self._asked:
-            words = re.findall(rb"[0-9a-f]{12,}", (request.url.encode(errors="replace") + b" " + request.body).lower())
-            if any(word[-12:] in ids for word in words):
-                reason = (
-                    f"{step.shown} differs from the side effects of run {self._heading.earlier}, and holds a random id "
-                    "that that run may have used for another item. If the script now leaves items out, put them back "
-                    "and retry, or start a new run. If each id stands for the same item as before, settle this as not "
-                    "done."
-                )
-                self._steps.park_unless_allowed(reason, step.line, "retry.ids")
 
     def note_outcome(self, step: Step, outcome: bytes, is_live: bool) -> None:
         """A client's calls are made afresh. One that gives another answer may have the script skip finished work."""
@@ -216,6 +210,8 @@ class Heir:
         is_taken = flags & os.O_EXCL and short in self._awaited and _is_for_tempfile() and raw.status(path)
         if is_taken and os.path.dirname(path) != sys.modules["tempfile"].tempdir:  # It would try the next name.
             self._ask(f"{os.path.dirname(short) or '.'}/", "add a file to", can_skip=False)
+        if flags & os.O_EXCL and short in self._awaited:
+            self._free_names.note_found(short)
         self._awaited.discard(short)
         if (self._knows_files and short not in self._written) or flags & os.O_EXCL:
             return True
@@ -233,12 +229,16 @@ class Heir:
     def before_change(self, recorder: Any, short: str, verb: str) -> None:
         """Park before a change to a file that would not leave it as the earlier run did."""
         self._awaited.discard(short)
+        self._free_names.note_change(short)
         if verb == "mkdir":
             self._new_folders.add(short)
         elif verb in ("make", "replace", "link"):
             self._before_old_name(recorder, short)
         if verb in ("make", "replace", "mkdir", "link") and short not in self._written:
             self._before_new_name(recorder, short)
+        was_left = short in self._written and short not in recorder.earlier.left and verb != "remove"
+        if was_left and not is_within(short, self._removed) and inputs.spells_inherited_draw(short):
+            self._ask_of_ids(short, verb)
         if not self._knows_files:
             is_repeat = verb != "write to"  # That has been asked about as the file was opened.
         elif verb == "commit to":
@@ -259,8 +259,10 @@ class Heir:
     def note_look(self, key: Key, errno: int | None, is_fresh: bool) -> None:
         """Call for each look at a file, live or on replay. The script may skip the items that have one."""
         short = key[PATH]
-        if not errno:
+        if not errno and short in self._awaited:
             self._awaited.discard(short)
+            with self._steps.quiet:
+                self._free_names.note_found(short)
         if is_fresh:
             return
         is_trace = short in self._traces.get(os.path.dirname(short) or ".", ())
@@ -302,7 +304,8 @@ class Heir:
     def _before_new_name(self, recorder: Any, short: str) -> None:
         (folder, name), shape = os.path.split(short), _shape(short)
         alike = (path for path in self._awaited.copy() if path not in recorder.earlier.left and _shape(path) == shape)
-        if not raw.status(recorder.full(short)) and any(alike) and not _is_for_tempfile():
+        is_suspect = self._free_names.may_repeat(short, recorder.earlier.left) or any(alike)
+        if is_suspect and not raw.status(recorder.full(short)) and not _is_for_tempfile():
             self._ask(f"{folder or '.'}/", f"add {name} to", can_skip=False)
 
     def _ask(self, short: str, verb: str, can_skip: bool) -> bool:
@@ -315,8 +318,22 @@ class Heir:
             reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} "
             reason += "has changed already. " if self._knows_files else "may have changed already. "
             reason += "Settled as done, all its appends to that file are left out. " * can_skip
-            self._steps.park(f"{reason}{_ALL}.", origin.line(), key)
+            self._steps.park(f"{reason}{self._ways_on()}.", origin.line(), key)
+        if not short.endswith("/") and inputs.has_inherited_draws():  # A file that is new in its folder replaces no id.
+            self._ask_of_ids(short, verb)
         return True
+
+    def _ask_of_ids(self, short: str, verb: str) -> None:
+        """The nth draw is the same in both runs, so this file may have the same id for another item."""
+        if not self._was_freed:
+            reason = f"this retry is about to {verb} {short}. {_IDS.format(self._heading.earlier)}."
+            self._steps.park_unless_allowed(reason, origin.line(), _IDS_KEY)
+
+    def _ways_on(self) -> str:
+        ways = [_ALL] * (not self._heading.may_repeat) + [
+            _IDS.format(self._heading.earlier)
+        ] * inputs.has_inherited_draws()
+        return ". ".join(ways)
 
     def _take(self, step: Step, role: str, asked: str) -> Any:
         """The outcome of the next equal item, for a step that never parks."""
@@ -355,7 +372,10 @@ class Heir:
         if number >= 0 and can_replay and self._items[number].outcome and (is_next or self._heading.has_threads):
             return Choice(step.number, EFFECT, TAKEN, number)
         if self._heading.may_repeat:
-            return Choice(step.number, EFFECT, NEW, number)
+            # The nth draw is the same in both runs. Only an equal side effect shows that its ids are for the same item.
+            is_told = self._was_freed or self._steps.settled.is_allowed(_IDS_KEY)
+            has_old_ids = number < 0 and self._owed and not is_told and inputs.has_inherited_draws()
+            return Choice(step.number, EFFECT, HELD if has_old_ids else NEW, number)
         if number >= 0:
             return Choice(step.number, EFFECT, HELD, number)
         place, suspects = _place(step.shown), self._suspects | self._owed
@@ -378,7 +398,7 @@ class Heir:
             why = f"This retry differs from run {earlier}, and may be about to repeat a side effect of that run{shown}"
         if inheritance.is_model_call(step.shown):
             why += ". A model call that changes nothing never parks if its run was started with `--prefetch models`"
-        return f"has not been made. {why}. {_ALL}"
+        return f"has not been made. {why}. {self._ways_on()}"
 
     def _first(self, role: str, step: Step, asked: str) -> int:
         return next(self._equal(role, step, asked), -1)
@@ -402,6 +422,7 @@ class Heir:
             self._lookups -= item.role == LOOKUP
         elif choice.role not in (CALL, inheritance.FREED):
             self._agrees = False
+        self._was_freed |= choice.role == inheritance.FREED and self._heading.may_repeat
         if choice.role == EFFECT:
             self._has_acted |= choice.what != TAKEN
             self._passed = max(self._passed, choice.item)
