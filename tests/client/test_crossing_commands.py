@@ -278,6 +278,32 @@ def test_a_repeated_retry_of_a_batch_repeats_its_side_effects_once(place):
 
 
 @CLUSTER
+@pytest.mark.parametrize(
+    "more", [{}, {"env": {"MODE": "b"}}, {"files": {"a.py": "exit(1)", "data": "x"}, "script": "a.py"}]
+)
+def test_a_repeated_retry_of_a_run_makes_one_run(place, more):
+    run = place.client.run(place.write("sys.exit(1)")).run.id
+    for _ in range(2):
+        assert place.api(f"/runs/{run}/retry", {"repeat_effects": True} | more).json()["id"] == f"{run}-retry1"
+        place.client.wait(f"{run}-retry1")
+
+
+@CLUSTER
+def test_a_batchs_submit_can_be_repeated_after_its_retry_has_changed_variables(place):
+    source = "assert os.environ['MODE'] == 'c'"
+    place.submit(source, env={"MODE": "a"})
+    for env in {"MODE": "b", "MORE": "1"}, {"MODE": "c"}:
+        place.end()
+        place.client.retry_batch(place.name, env=env)
+    place.end()
+    for env in {"MODE": "a"}, {"MODE": "c", "MORE": "1"}:
+        place.submit(source, env=env)
+    assert place.client.batch(place.name).counts == {"succeeded": 1}
+    with pytest.raises(Conflict, match=r"another \$MODE"):
+        place.submit(source, env={"MODE": "d"})
+
+
+@CLUSTER
 def test_a_batchs_retry_that_its_twin_has_overtaken_repeats_nothing(place, monkeypatch):
     place.submit("import time; send('mail', str(time.time()).encode()); sys.exit(1)")
     place.end()

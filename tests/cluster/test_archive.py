@@ -159,6 +159,23 @@ def test_a_restore_brings_back_a_deleted_run_and_keeps_the_later_ones(scripts, t
         assert [kept.path for kept in client.files(odd)] == ["kept.txt"]
 
 
+def test_a_run_that_a_restore_brings_back_does_not_repeat_what_its_deleted_retry_did(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
+        client, file, paid = Client(cluster.config), tmp_path / "store.backup", tmp_path / "paid"
+        pays = f"import os\nos.system('echo once >> {paid}')"
+        client.run(scripts.write("raise ValueError"), run_id="a")
+        cluster.command("backup", file)
+        assert client.wait(client.retry("a", scripts.write(pays))).code == 0
+        client.delete("a-retry1")
+        client.delete("a", force=True)
+        cluster.command("stop", "gateway1")
+        wait_for_archive(client.config)
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+        assert (client.wait(client.retry("a", scripts.write(pays))).code, paid.read_text()) == (75, "once\n")
+        assert client.wait(client.settle("a-retry1", False).id).code == 0
+
+
 def test_a_restore_brings_back_the_deleted_rows_of_a_batch(scripts, tmp_path):
     with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster:
         client, file = Client(cluster.config), tmp_path / "store.backup"

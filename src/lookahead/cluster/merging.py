@@ -8,6 +8,7 @@ from typing import Any
 import psycopg
 
 from lookahead.cluster.run_copies import copy_runs
+from lookahead.store import rollback
 
 _UNFINISHED = "SELECT name FROM batches WHERE state <> 'finished'"
 _EDITION = "SELECT ticket, epoch, state FROM runs WHERE id = %s"
@@ -17,6 +18,7 @@ _SEAL = "volume, object, starts, sealed_rows"
 
 def add_deleted_runs(saved: psycopg.Connection[Any], past: psycopg.Connection[Any]) -> None:
     """Each comes back in its row, or outside any batch if that is gone. None takes an id that a later batch needs."""
+    saved.execute(rollback.doubt_finished("has this run only from a backup").encode())
     _refill_rows(saved, past)
     present = {run for (run,) in past.execute("SELECT id FROM runs")}
     reused = {name for (name,) in past.execute("SELECT name FROM batches")}

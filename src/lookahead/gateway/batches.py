@@ -89,7 +89,8 @@ class Batches:
         """
         if (plan := await self.store.plan(batch.name, batch.ticket)) is None:
             raise batches.unknown(batch.name)
-        plan = plan._replace(job=job.with_code(plan.job, code), env=plan.env | env)
+        first_env = plan.env if plan.first_env is None else plan.first_env
+        plan = plan._replace(job=job.with_code(plan.job, code), env=plan.env | env, first_env=first_env)
         job.check(batch.name, plan.job, plan.env)
         await self.store.stop(batch, "stopped", "its code was changed")
         await self.store.replace_plan(batch, plan)

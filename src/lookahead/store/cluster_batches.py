@@ -84,6 +84,13 @@ class Plan(NamedTuple):
     job: Job
     digest: str  # Of its rows.
     env: dict[str, str]
+    first_env: dict[str, str] | None = None  # As it was submitted, once a retry has changed it.
+
+    def env_for_repeat(self, asked: dict[str, str]) -> dict[str, str]:
+        """A repeated submit may give each variable as it is now, or as it was submitted."""
+        first = self.env if self.first_env is None else self.first_env
+        now = {name: value for name, value in self.env.items() if name in asked or name in first}
+        return now | dict(first.items() & asked.items())
 
 
 class Going(NamedTuple):
@@ -175,7 +182,7 @@ class ClusterBatches:
             raise batches.differs(name)
         if ticket != values["ticket"]:
             if self.check_repeat:
-                await self.check_repeat(name, (before.job, before.env), (plan.job, plan.env))
+                await self.check_repeat(name, (before.job, before.env_for_repeat(plan.env)), (plan.job, plan.env))
             await self._lane.run(
                 "UPDATE batches SET max_live = coalesce(%(live)s, max_live), "
                 f"max_failures = coalesce(%(most)s, max_failures) WHERE {_OWN}",

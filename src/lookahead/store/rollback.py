@@ -50,6 +50,12 @@ def park_unfinished(cause: str) -> str:
     return f"UPDATE runs SET {_stop_as('parked', ending)}, lost_record = {ending} WHERE {_MAY_GO_ON}"
 
 
+def doubt_finished(cause: str) -> str:
+    """A statement for runs that may have been retried, with no trace left. A new retry parks before it acts."""
+    ending = _doubt(f"the store {cause}. {_MAY_REPEAT}")
+    return f"UPDATE runs SET lost_record = {ending} WHERE lost_record IS NULL"
+
+
 def _stop_as(state: str, ending: str) -> str:
     """Assignments that stop a run. One that was cancelled, has failed or has passed a limit still says so."""
     values = {"state": f"'{state}'", "ended": "now()", "doubt": "NULL", "ending": ending}
