@@ -23,6 +23,7 @@ from lookahead.chaos.controls import LOOKAHEAD
 from lookahead.chaos.record import Answer, Record, Run, Served
 from lookahead.client import Client, UnknownRun, Unreachable
 from lookahead.core.errors import PARKED, UsageError
+from lookahead.core.parking import names_no_call
 from lookahead.core.superseded import SUPERSEDED
 from lookahead.sim.client import SimClient
 
@@ -222,7 +223,8 @@ class Load:
         ending = client.show(name).ending
         if self._conninfo and ending and ending.park and ending.park.key and "commit" in ending.park.reason:
             shown = len(run.answers[-1].stdout.splitlines())  # It prints a line after each commit.
-            client.settle(name, any(batch == shown for batch, *_ in database.entries(self._conninfo, name)), None)
+            done = any(batch == shown for batch, *_ in database.entries(self._conninfo, name))
+            client.settle(name, done and not names_no_call(ending.park.key), None)
         elif ending and ending.park:  # Otherwise the outcome has turned up since.
             if not (ending.park.key and ending.park.call_id):
                 return

@@ -230,9 +230,12 @@ class Local:
 
     def _settle(self, run: Run, entry: bytes, force: bool) -> None:
         from lookahead.client import strays
+        from lookahead.core.parking import cannot_be_done, names_no_call
         from lookahead.record.trail import decode
 
         settled, saved = decode(entry), spool.read(spool.trail_of(run.id))
+        if settled.done and names_no_call(settled.key):
+            raise Conflict(cannot_be_done(run.id))
         if not (force or settled.done) and (pids := strays.still_at(settled.key, saved)):
             raise Conflict(
                 f"the command that parked run {run.id} is still running, as process {', '.join(map(str, pids))}: wait "

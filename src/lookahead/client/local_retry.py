@@ -26,14 +26,14 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
     for earlier in bequest.ids_before(run) if bequest.heading_of(_trail(run)) else ():
         lineage.refuse_stale(earlier, _trail(earlier), _trail(run))
     while True:
-        found, new = runs.run(run), bequest.next_id(run)
+        found, new = runs.run(run), _next_in_line(run)
         given, args, cwd, settings = sqlite.read_launch(run_folder(run))
         if script is not None:
             if given == MODULE:
                 raise UsageError(f"run {run} runs a module: edit that where it is, and leave out --script")
             given = script
         request = digest(_code_of(absolute(given, cwd)), bytes([may_repeat]))
-        lineage.refuse_stale(run, _trail(run), _trail(new) or _trail(bequest.next_id(new)))
+        lineage.refuse_stale(run, _trail(run), _trail(new))
         if not os.path.exists(run_folder(new)):
             launch = 1, given, args, cwd, settings._replace(run_id=new, in_batch=False)
             try:
@@ -41,12 +41,18 @@ def prepare(run: str, script: str | None, may_repeat: bool) -> str:
                     _make(found, new, request, may_repeat, launch)
             except (OSError, sqlite3.Error) as error:
                 raise UsageError(f"cannot keep the retry's state ({error}): make room in {state_folder()}") from None
-        heading = bequest.heading_after(run, _trail(run), _trail(new))
+        heading = bequest.heading_after(run, _trail(run), new, _trail(new))
         if found.state == "parked":
             runs.cancel(run, spares_commands=True)
         if heading.request == request:
             return new
         run = new
+
+
+def _next_in_line(run: str) -> str:
+    """The id of its retry, or if that has been deleted, of a later one that is there. A new retry has to follow it."""
+    line, new = lineage.Line(run, _trail(run)), bequest.next_id(run)
+    return new if os.path.exists(run_folder(new)) else next((it for it in line.later() if line.has(_trail(it))), new)
 
 
 def _trail(run: str) -> list[bytes]:

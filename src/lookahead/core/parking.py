@@ -41,13 +41,25 @@ def remedy(run_id: str, park: Park, options: tuple[str, ...] = ()) -> str:
         words = (flag, "--", run_id) if run_id.startswith("-") else (run_id, flag)
         return f"\n  {join(['lookahead', 'settle', *options, *words])}    # {comment}"
 
-    if park.key.startswith((DOUBT, DEADLINE)) or park.key == OUTPUT:
+    if names_no_call(park.key) or park.key == OUTPUT:
         return "\nIf that is harmless, or you have put it right, run:" + command("--not-done", "Go on.")
     not_done = command("--not-done", "Make it again.")
     if not park.key.startswith(("effect.", "step.", "committed.", "outlasts.")):
         return f"\nTo go on, run:{not_done}"
     done = command("--done", "Go on without it. Add --value JSON if the script uses its result.")
     return f"\nFind out whether it took effect, and run one of these:{done}{not_done}"
+
+
+def names_no_call(key: str | None) -> bool:
+    """Whether any settlement of such a park lets the script act, so that one as done has to be refused."""
+    return bool(key and key.startswith((DOUBT, DEADLINE)))
+
+
+def cannot_be_done(run_id: str) -> str:
+    return (
+        f"the park of run {run_id} has no call to count as done: `lookahead cancel` leaves the run as it is, "
+        "and `settle --not-done` lets it go on, and perhaps repeat what was done"
+    )
 
 
 def suggestion(is_tool: bool) -> str:

@@ -10,7 +10,7 @@ from typing import Any
 from lookahead.core.api import Conflict
 from lookahead.core.job import Job
 from lookahead.core.messages import Output, Trail
-from lookahead.core.parking import LOST_RECORD
+from lookahead.core.parking import LOST_RECORD, cannot_be_done, names_no_call
 from lookahead.gateway import resubmits
 from lookahead.gateway.batches import Batches
 from lookahead.gateway.bundles import Bundles
@@ -184,14 +184,13 @@ class Desk:
         """
         found = await self.run(run)
         row = None
+        key = found.ending.park.key if found.ending and found.ending.park else None
+        is_meant = found.epoch == epoch or key == LOST_RECORD  # A repeated request may find the run's next park.
+        if entry is not None and is_meant and names_no_call(key) and trail.decode(entry).done:
+            raise Conflict(cannot_be_done(run))
         if entry is not None and (found.state, found.epoch) == ("parked", epoch):
             await self._outcomes.fence(found, force)
-        if entry is not None and found.ending and found.ending.park and found.ending.park.key == LOST_RECORD:
-            if trail.decode(entry).done:
-                raise Conflict(
-                    f"the record of run {run} lacks whatever it did last, so there is no call to count as done: "
-                    "`lookahead cancel` leaves it at that, and `settle --not-done` does all of that again"
-                )
+        if entry is not None and key == LOST_RECORD:
             await self._queue.accept_lost_record(run, epoch, turn, ticket)  # That doubt is not in the trail.
         else:
             if entry is not None:

@@ -41,14 +41,13 @@ class Reruns:
         for earlier in bequest.ids_before(run) if bequest.heading_of(await self._trail(run) or ()) else ():
             await self._refuse_stale(earlier, run)
         while True:
-            if await self._store.run(new := bequest.next_id(run)) is None:
-                await self._refuse_stale(run, bequest.next_id(new))
-                await self._make(run, new, code, env, request, may_repeat, waits)
-            else:
+            if await self._store.run(new := bequest.next_id(run)) or (new := await self._later(run)):
                 await self._refuse_stale(run, new)
+            else:
+                await self._make(run, new := bequest.next_id(run), code, env, request, may_repeat, waits)
             if (entries := await self._trail(new)) is None:
                 raise Conflict(f"run {run} was not retried, since another command changed it first")
-            heading = bequest.heading_after(run, await self._trail(run), entries)
+            heading = bequest.heading_after(run, await self._trail(run), new, entries)
             if heading.request == request:
                 return new
             if may_repeat and heading.request.partition(" ")[0] == program:  # A log in the folder may have grown.
@@ -70,6 +69,13 @@ class Reruns:
                 await self._queue.add_to_stopped(other, trail_row(Trail(len(entries), (warning,))))
                 if warning not in (await self._trail(name) or [])[len(entries) :]:
                     raise Conflict(f"run {run} was not settled, since another command changed {name} first")
+
+    async def _later(self, run: str) -> str:
+        """The next run of its line that has not been deleted, if any. A new retry has to follow that one."""
+        for name in (line := lineage.Line(run, await self._trail(run) or ())).later():
+            if line.has(await self._trail(name)):
+                return name
+        return ""
 
     async def _refuse_stale(self, run: str, retry: str) -> None:
         if entries := await self._trail(retry):

@@ -56,15 +56,15 @@ def heading_of(entries: Sequence[bytes]) -> Heading | None:
     return Heading(*entry.value) if facts.RETRY_HEADING.is_in(entry) else None
 
 
-def heading_after(run: str, earlier: Sequence[bytes] | None, retry: Sequence[bytes]) -> Heading:
-    """Return the heading of the run whose trail is `retry`, or raise `Conflict` unless that is this run's retry.
+def heading_after(run: str, earlier: Sequence[bytes] | None, name: str, retry: Sequence[bytes]) -> Heading:
+    """Return the heading of run `name`, with the trail `retry`, or raise `Conflict` unless it follows `run`.
 
     `earlier` is this run's trail, unless it has been deleted. A retry has its seed, which tells it from the retry of an
     older run with the same id.
     """
     heading = heading_of(retry)
-    if heading is None or heading.earlier != run or (earlier is not None and _seed(earlier) != _seed(retry)):
-        raise Conflict(f"the retry of run {run} needs the id {next_id(run)}, which another run has: delete that")
+    if not heading or next_id(heading.earlier) != name or (earlier is not None and _seed(earlier) != _seed(retry)):
+        raise Conflict(f"the retry of run {run} needs the id {name}, which another run has: delete that")
     return heading
 
 

@@ -27,8 +27,11 @@ class Line:
         self._run, self._entries, self._missing = run, entries, 0
 
     def __iter__(self) -> Iterator[str]:
-        yield from bequest.ids_before(name := self._run)
-        self._missing = 0
+        yield from bequest.ids_before(self._run)
+        yield from self.later()
+
+    def later(self) -> Iterator[str]:
+        name, self._missing = self._run, 0
         while self._missing <= _MOST_DELETED:
             self._missing += 1
             yield (name := bequest.next_id(name))

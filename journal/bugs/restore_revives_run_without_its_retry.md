@@ -1,6 +1,6 @@
 # A run that a restore brought back repeated what its deleted retry had done
 
-- **Found by:** A model that tested the operator's tools, as a lead
+- **Found by:** A model that tested the operator's tools
 - **How it showed:** A run failed, was backed up and retried, and both runs were deleted. After a restore of the file with the archive, a new retry ran the first one's command again, with no park.
 - **Cause:** The note that a run has been retried is in its trail, and the file had that from before. Only unfinished runs from the file were put in doubt.
 - **Fix:** Every run that comes back from the file alone has a lost record, so its retry parks before a new side effect.
