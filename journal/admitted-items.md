@@ -120,6 +120,8 @@ The models that tested each part left leads. This table has the outcomes of thos
 | leads, teams: Process.join(timeout) | Runs out while the worker waits | fixed for slots; budget not tested | script/test_slot_waits.py |
 | leads, batches | Repeating `retry --batch --repeat-effects` retries rows that failed again | fixed over HTTP; the command typed twice still retries twice | journal/bugs/repeated_batch_retry_repeats_effects_again.md |
 | leads, batches | Rows past their limit are deleted unforced, and cannot go on | fixed | [batch_past_its_limit_is_deleted_unforced](bugs/batch_past_its_limit_is_deleted_unforced.md), [batch_row_over_its_limit_cannot_go_on](bugs/batch_row_over_its_limit_cannot_go_on.md) |
+| leads, retries | A repeated HTTP retry makes two runs, since `Idempotency-Key` is ignored | not reproduced | A retry is named by its code and options, so it needs no key: tests/client/test_crossing_commands.py |
+| leads, retries | A repeated submit after `retry --batch --env`; a restored run lacks its warning | fixed | [repeated_batch_refused_after_retry_with_env](bugs/repeated_batch_refused_after_retry_with_env.md), [restore_revives_run_without_its_retry](bugs/restore_revives_run_without_its_retry.md) |
 | leads, operator | `prune` deletes the rows of a running batch | fixed | [prune_deletes_queued_rows](bugs/prune_deletes_queued_rows.md), [prune_deletes_running_batchs_rows](bugs/prune_deletes_running_batchs_rows.md) |
 | leads, moves | Relief of slow nodes was not tried | fixed | Tried with connectors; a tryout sent log records: journal/bugs/tryout_sends_log_handlers_requests.md |
 | leads, clients | MCP and agent frameworks were not tried | open | Fixed except two kinds of cut feed: tests/transport/test_feeds_and_tasks.py |
