@@ -1,6 +1,7 @@
 """A timer that has run out, with a gateway whose answer takes a wait."""
 
 import threading
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -8,7 +9,7 @@ import pytest
 
 from lookahead.core import breaks
 from lookahead.core.messages import CALM, Granted, Part
-from lookahead.script.boundary import slot_waits, stalls
+from lookahead.script.boundary import deadlines, slot_waits, stalls
 from lookahead.script.boundary.slot_waits import SlotWaits
 from lookahead.script.threads.strands import Strand
 from lookahead.transport import bridge, places
@@ -103,20 +104,20 @@ OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the REA
 )
 def test_a_timers_thread_is_owed_a_stall_that_has_held_up_its_makers_calls(monkeypatch, keys, is_own, has_command):
     def wait(_, until):
-        deadlines.append(until)
+        patience.append(until)
         for key, inbox in link.inboxes.items():
             inbox.append(Part(key, 0, b"0" if key.startswith(f"{CALM}0.") else b"7", True))
 
     monkeypatch.setattr(stalls, "_calm", (float("-inf"), 0))
     monkeypatch.setattr(stalls.awaited, "by_strand", lambda _: [])
     monkeypatch.setattr(stalls, "has_children", lambda: has_command)
-    link, deadlines = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({"read", "effect.open"})), []
+    link, patience = Mock(inboxes={}, waiting=[0], wait=wait, slot_waits=SlotWaits({"read", "effect.open"})), []
     gateway, maker, worker = over(link), Strand(0), Strand(1)
     gateway.steps.strands.of.return_value.maker.return_value, worker.lineage = maker, (0,)
     for key in keys:
         link.slot_waits.begin(maker if is_own else worker, key)
     assert stalls._owed_to_thread(gateway, threading.Timer(10, print), 10, 0.0) == 7
-    assert (deadlines != [None]) == ("effect.open" in keys), "beside a side effect it does not wait out a stall"
+    assert (patience != [None]) == ("effect.open" in keys), "beside a side effect it does not wait out a stall"
 
 
 @pytest.mark.parametrize(
@@ -157,3 +158,30 @@ def test_aiohttps_total_leaves_out_the_waits_at_an_earlier_gateway_too(monkeypat
     monkeypatch.setattr(bridge, "delay_of", lambda *_: 4.0)
     breaks.ended_at = watch.began + 8
     assert watch.delay() == pytest.approx(12)
+
+
+@pytest.mark.parametrize(("limit", "parks"), [(0, False), (5, True)])
+def test_no_stall_takes_a_reading_back_to_before_an_earlier_one(monkeypatch, limit, parks):
+    """The stall and a call's wait may both cover all 10 s, and the judging takes another second."""
+
+    def read():
+        watcher.check(round((now := clock[0]) * 1e9), 0.0, False)
+        return now
+
+    def script(time):
+        began = time.time()
+        clock[0] += 10
+        print(time.time() > began + limit)
+
+    def judge_slowly(*args):
+        clock[0] += 1
+        judge(*args)
+
+    clock, link = [100.0], Mock(inboxes={}, waiting=[0], slot_waits=SlotWaits({}))
+    (gateway := over(link)).steps.configure_mock(quiet=nullcontext(), settled={})
+    judge = (watcher := deadlines.Deadlines(gateway))._judge
+    watcher._judge, watcher._ask = judge_slowly, lambda seconds, _: seconds
+    monkeypatch.setattr(deadlines, "monotonic", lambda: clock[0])
+    read.__code__ = read.__code__.replace(co_filename=deadlines.__file__)  # It stands for the runtime's clock.
+    script(SimpleNamespace(time=read))
+    assert gateway.steps.park.called == parks

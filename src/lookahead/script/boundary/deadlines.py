@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _LEAST = 0.5  # Seconds. Any run may be so much later than another.
 _AT_ONCE, _PATIENCE = 0.25, 1.0
+_SKEW = 0.01  # Seconds. A reading is dated a moment after it is taken.
 _MOST_LEVELS = 3  # Of the functions through which a reading may be returned before it is kept.
 _REASON = (
     "a deadline by the clock has passed here, and may not have without the {:.1f} s that the script lost to a quota, a "
@@ -63,7 +64,7 @@ class Deadlines:
             if not decisions.are_any:
                 self._harmless.add(places)
             elif not stalls.is_amid_message(frame):
-                self._judge(decisions, frame, nanoseconds, is_calendar)
+                self._judge(decisions, frame, nanoseconds, is_calendar, now)
         self._steps.strands.current().looks[places] = self._latest[places] = now
 
     def cut_short(self, strand: int, key: str, is_timed: bool) -> None:
@@ -90,10 +91,11 @@ class Deadlines:
 
             return any(decisions_at(places).may_be_any for places in self._latest.copy())
 
-    def _judge(self, decisions: Decisions, frame: FrameType, nanoseconds: int, is_calendar: bool) -> None:
+    def _judge(self, decisions: Decisions, frame: FrameType, nanoseconds: int, is_calendar: bool, at: float) -> None:
         from lookahead.script.boundary.comparisons import Unknown
 
         def hangs_on(seconds: float) -> bool:
+            seconds = min(seconds, max(0.0, at - since - _SKEW))  # It would still have come after that one.
             try:
                 with self._steps.quiet:
                     earlier = decisions.at(frame, nanoseconds - round(seconds * 1e9), is_calendar)
