@@ -41,7 +41,11 @@ _CHORES = frozenset(
 def is_users(filename: str) -> bool:
     if filename.startswith(_BUNDLED):
         return True
-    return not (filename.startswith(_LIBRARIES) or "/site-packages/" in filename or "/dist-packages/" in filename)
+    return not (filename.startswith(_LIBRARIES) or is_among_packages(filename))
+
+
+def is_among_packages(path: str) -> bool:
+    return "/site-packages/" in path or "/dist-packages/" in path
 
 
 def is_chore(frame: FrameType | None, sends: bool = False) -> bool:
@@ -172,7 +176,7 @@ def _decorates(frame: FrameType, code: CodeType) -> bool:
 
 
 def _is_installed(filename: str) -> bool:
-    return not filename.startswith(_LIBRARIES[1]) and ("/site-packages/" in filename or "/dist-packages/" in filename)
+    return not filename.startswith(_LIBRARIES[1]) and is_among_packages(filename)
 
 
 def is_called_by_script() -> bool:

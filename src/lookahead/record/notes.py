@@ -143,6 +143,7 @@ class Update(NamedTuple):
     version: Any  # It is None unless something else has changed the content.
     has_name: bool
     was_flushed: bool = False  # By the runtime.
+    rank: int = 0  # It rises in the order in which updates are noted.
 
 
 class Executed(NamedTuple):
