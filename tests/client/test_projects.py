@@ -279,6 +279,14 @@ def test_data_that_a_script_only_finds_by_walking_is_shipped(write):
     assert folder.pack("scripts/a.py").script == "scripts/a.py"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run can start only at the top of what is shipped")
+@pytest.mark.parametrize("source", ["'../data/*.txt'", "'own.json', TOP / 'data'"])
+def test_from_its_own_folder_a_script_gets_the_data_that_it_names_above_it(write, monkeypatch, source):
+    write({"pyproject.toml": PYPROJECT.format(""), "data/a.txt": "", "scripts/own.json": "", "scripts/a.py": source})
+    monkeypatch.chdir("scripts")
+    assert b"data/a.txt" in {entry.path for entry in folder.pack("a.py").entries}
+
+
 def test_the_files_that_rows_name_are_shipped_with_a_batch_and_with_its_retry(write, submit, cluster):
     reads = "import sys\nprint(open(sys.argv[1]).read())"
     write(planner("") | {"scripts/count.py": reads + "\nsys.exit(1)", "rows.txt": "data/city.txt"})

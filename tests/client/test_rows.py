@@ -172,3 +172,13 @@ def test_errors_that_differ_only_in_their_particulars_are_one_group():
     errors += [("Lima", "ValueError: no map of Lima"), ("c", "KeyError: 'y' in req_9f"), ("d", "HTTP Error 500: no")]
     groups = failures.group(failures.Failure(exited(1, arg), error) for arg, error in errors)
     assert [(group.runs, group.example) for group in groups] == [(2, "Oslo"), (2, "a"), (1, "b"), (1, "d")]
+
+
+def test_a_table_is_not_taken_for_its_columns_names():
+    import pandas
+
+    table = pandas.DataFrame({"city": ["Oslo", "Lima"]})
+    with pytest.raises(UsageError, match="to_dict"):
+        rows.read(table, ("{}",))
+    for each in table["city"], table.to_dict("records"):
+        assert len(rows.read(each, ("{}",))) == 2

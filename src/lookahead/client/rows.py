@@ -69,6 +69,8 @@ def read(
     """`each` is the path of a file, `-` for standard input, or the rows themselves as JSON could hold them."""
     if form not in (None, *FORMATS):
         raise UsageError(f"there is no format {form!r}: use one of {', '.join(FORMATS)}")
+    if hasattr(each, "columns"):
+        raise UsageError("iterating a table does not give its rows: pass them as `table.to_dict('records')` does")
     if not isinstance(each, str | os.PathLike):
         return _read(map(_as_json, each), "the batch", "jsonl", template)
     path = os.fspath(each)

@@ -72,6 +72,11 @@ def phase(failure: Failure) -> str:
     return "handshake" if failure.kind == "tls" else str(dict(failure.detail).get("phase", ""))
 
 
+def reached_proxy(failure: Failure) -> bool | None:
+    """Whether urllib3 had connected to a proxy when connecting failed. Earlier releases did not note it."""
+    return dict(failure.detail).get("reached_proxy")
+
+
 def is_the_sockets(failure: Failure) -> bool:
     """Whether a socket that fails in the same way is enough to bring the script's error about again."""
     return ":" not in failure.raised or bool(failure.errno) or "timed out" in failure.message

@@ -11,7 +11,7 @@ import io
 import os
 import socket
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from http.client import HTTPConnection
 from socket import SocketIO
 from typing import Any
@@ -170,10 +170,11 @@ class FakeSocket:
         if failure.kind not in UNSENT:
             conn.sock = Reader(iter(()), lambda: None, self._origin.startswith("https:"), failure)
             return run()
-        tunnelled = failures.phase(failure) and conn._tunnel_host
+        tunnelled = conn._tunnel_host and (failures.phase(failure) or failures.reached_proxy(failure))
         is_usual = not failure.raised or (stack.is_untouched() and not tunnelled and not failed.original)
         if is_usual and failures.is_the_sockets(failure):
-            with failures.connecting_fails(failure):
+            # What the script's own transport did was no act of the script's, and neither is this repeat of it.
+            with failures.connecting_fails(failure), own_transport() if failure.raised else nullcontext():
                 return run()
         conn.connect = fail
         try:
@@ -264,7 +265,8 @@ class FakeSocket:
         try:
             self.has_connected, real = self.real is None, self._connected()
         except Exception as error:
-            self._broken = Failed(failures.of_library(error, False), error)
+            reached_proxy = getattr(self._conn, "_has_connected_to_proxy", False)
+            self._broken = Failed(failures.of_library(error, False, reached_proxy=reached_proxy), error)
             return
         real.settimeout(self._timeouts[0] if self._timeouts else None)
         self._write(kept)

@@ -231,7 +231,7 @@ class _Wire(asyncio.Transport):
         )
         trust = trust_of(connector._get_ssl_context(req)) if portable and req.is_ssl() else None
         return request._replace(
-            connect_timeout=self._timeout.sock_connect or self._timeout.connect,
+            connect_timeout=min(filter(None, (self._timeout.sock_connect, self._timeout.connect)), default=None),
             read_timeout=self._timeout.sock_read
             or (self._timeout.total and self._timeout.total + _AFTER_TOTAL)
             or None,
@@ -292,7 +292,8 @@ class _Wire(asyncio.Transport):
     async def _fail(self, failed: Failed) -> None:
         failure, protocol = failed.failure, self._protocol
         if failure.kind in UNSENT:
-            error = failed.original or self._connect_error(failure)
+            is_bare = failure.kind == "connect_timeout"  # The library words it only while it waits for a connection.
+            error = self._connect_error(failure) if is_bare or not failed.original else failed.original
             failures.hide_our_frames(error)
             return self._report(error)
         if failure.kind == "read_timeout" and self._timeout.total and not self._timeout.sock_read:
@@ -313,6 +314,8 @@ class _Wire(asyncio.Transport):
             return failures.rebuilt(failure)
         if failure.kind == "connect_timeout":
             return aiohttp.ConnectionTimeoutError(f"Connection timeout to host {self._req.url}")
+        if failure.raised and type(failures.rebuilt(failure)) is aiohttp.ClientOSError:  # Its proxy was reached.
+            return aiohttp.ClientOSError(failure.errno, detail.get("words"))
         if failure.errno < 0:
             kind = aiohttp.ClientConnectorDNSError
         elif type(cause).__name__ == "SSLEOFError":  # Where a blocking socket has that, asyncio has this.
@@ -352,8 +355,10 @@ class _Wire(asyncio.Transport):
         idle = self._client.idle.setdefault(self._req.connection_key, [])
         while idle and not idle[-1].is_usable():
             idle.pop().transport.abort()
+        limit = None if self._upload else self._timeout.connect  # The library's own timer still runs for an upload.
         try:
-            tap = idle.pop() if idle else Tap(await self._connect())
+            async with self._aiohttp.helpers.ceil_timeout(limit, self._timeout.ceil_threshold):
+                tap = idle.pop() if idle else Tap(await self._connect())
         except Exception as error:
             raise Failed(self._failure_of(error), error) from None
         response = tap.begin(self._protocol, self._req.method)

@@ -134,10 +134,10 @@ def _exchange(urllib3: Any, pool: Any, conn: Any, options: dict[str, Any], run: 
         if fake.has_connected:
             vars(conn)[_OPENED] = fake.real
         if fake.is_answered and pool.proxy and hasattr(conn, "_has_connected_to_proxy"):
-            conn._has_connected_to_proxy = True
+            conn._has_connected_to_proxy = conn.sock is not None  # The library clears it when it closes.
     reached_proxy = getattr(conn, "_has_connected_to_proxy", False)
-    if pool.proxy and not failed.original:  # In a replay, only an error of TLS through a plain proxy is the server's.
-        reached_proxy = pool.proxy.scheme == "http" and failures.phase(failed.failure)
+    if pool.proxy and not failed.original and (reached_proxy := failures.reached_proxy(failed.failure)) is None:
+        reached_proxy = pool.proxy.scheme == "http" and failures.phase(failed.failure)  # An error of TLS through it.
     conn.close()
     conn._has_connected_to_proxy, conn._tunnel_host, conn.is_verified = bool(reached_proxy), tunnel, True
     pool.num_requests -= 1
