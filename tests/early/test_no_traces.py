@@ -103,13 +103,22 @@ def test_a_quota_that_hangs_up_on_guesses_gets_none_that_would_be_stored(provide
     assert [request.is_early for request in provider.log if request.prompt == "stored"] == [False]
 
 
-@pytest.mark.parametrize("body", [{"model": "m", "input": "a"}, {"model": "m", "instructions": "a"}, {"input": "a"}])
-def test_a_prefetch_tool_leaves_nothing_stored_either(provider, body):
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        (RESPONSES, {"model": "m", "input": "a"}),
+        (RESPONSES, {"model": "m", "instructions": "a"}),
+        (RESPONSES, {"input": "a"}),
+        ("/openai/deployments/d/responses", {"instructions": "a"}),
+        ("/v1/interactions", {"model": "m", "input": "a"}),
+    ],
+)
+def test_a_prefetch_tool_leaves_nothing_stored_either(provider, path, body):
     provider.awaits = lambda: "last" in provider.prompts()
     outcome = provider.run(f"""
         @tool(prefetch=True)
         def respond(body):
-            return post({RESPONSES!r}, body)
+            return post({path!r}, body)
 
         json.loads(ask("first"))["missing"]
         respond({body!r})

@@ -130,9 +130,9 @@ def _judge_prompt(url: str, body: bytes, is_declared: bool) -> tuple[bool, tuple
 
 def is_stored_by_default(request: Request) -> bool:
     """Whether the provider will keep the answer to this request, though the request does not ask for that."""
-    dialect = dialect_of(request.url) if request.method == "POST" else None
-    fields = (_fields(request.body) or {}) if dialect and dialect.stores else {}
-    return ("model" in fields or "input" in fields) and fields.get("store") is None
+    path = request.url.partition("?")[0].rstrip("/")
+    may_store = request.method == "POST" and any(each.stores and path.endswith(each.endings) for each in known())
+    return may_store and (_fields(request.body) or {}).get("store") is None
 
 
 def has_side_effects(request: Request, harmless: Collection[str] = ()) -> bool:
