@@ -298,6 +298,23 @@ def test_a_side_effect_is_not_sent_again_because_it_used_up_a_deadline_by_the_cl
     assert (outcome.code, events.count("pay")) == (PARKED, 1), outcome.stderr
 
 
+AFTER_THE_WAIT = """
+from lookahead.script.boundary import slot_waits
+import select
+# The gateway's account of the wait is slow to arrive.
+slot_waits.learn = lambda *args, learn=slot_waits.learn: (select.select([], [], [], 0.5), learn(*args))[1]
+post("set"), post("quick/a")
+until = time.time() + 1
+while time.time() < until:
+    post("set")
+"""
+
+
+def test_a_deadline_that_is_set_just_after_a_wait_has_lost_nothing_to_it(scripts):
+    outcome, _ = run(scripts, AFTER_THE_WAIT)
+    assert outcome.code == 0, outcome.stderr
+
+
 def test_an_alarm_with_no_handler_leaves_it_out_and_still_ends_the_script(scripts):
     source = "post('set'), signal.alarm(SECONDS), print(post('quick/a'), flush=True), time.sleep(600)"
     outcome, _ = run(scripts, source)

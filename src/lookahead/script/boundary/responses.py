@@ -608,6 +608,7 @@ class Response:
         parts.liaison.unread.discard(self._step.number)
         if is_needed:
             del parts.link.inboxes[key], parts.link.in_flight[key]
+            parts.link.slot_waits.close(key)
             if self._step.write and not (body and body.write):
                 parts.liaison.wrote(Wrote(self._step.write))
 

@@ -32,13 +32,14 @@ _MEMORY = 600.0  # Seconds for which a strand with no call under way is remember
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "asked", "born", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
+    __slots__ = "asked", "born", "closed", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
 
     def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
         self.key, self.needed, self.ended = key, monotonic(), inf
         self.asked = self.needed  # By the script. A gateway that has since taken the run over heard of it later.
         self.left = self.needed if key else inf
+        self.closed = inf  # When the script had its end, or hung up. The gateway's times may come later.
         self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
         self.born = strand.born
         self.held: dict[int, float] = {}  # By strand: for how long this has held its timers that have gone off.
@@ -55,6 +56,7 @@ class SlotWaits:
     def __init__(self, open_keys: Container[str]) -> None:
         self._open_keys, self._count = open_keys, count(1)
         self._by_strand: dict[int, list[Times]] = {}
+        self._unclosed: dict[str, Times] = {}
         self.last_began = -inf
 
     def begin(self, strand: Strand, key: str = "") -> Times:
@@ -62,9 +64,15 @@ class SlotWaits:
             self._sweep()
         times = Times(key, strand)
         self.last_began = times.needed
+        if key:
+            self._unclosed[key] = times
         for name in {0, strand.name, *strand.lineage}:
             self._by_strand.setdefault(name, []).append(times)
         return times
+
+    def close(self, key: str) -> None:
+        if times := self._unclosed.pop(key, None):
+            times.closed = monotonic()
 
     def covered(self, name: int, since: float) -> list[Times]:
         """Return the calls of this strand and its offspring that may have been under way since that time."""
@@ -75,6 +83,9 @@ class SlotWaits:
         return [call for call in calls if call.ended >= since]
 
     def _sweep(self) -> None:
+        for key in self._unclosed.copy():
+            if key not in self._open_keys:
+                self._unclosed.pop(key, None)
         for name, calls in self._by_strand.copy().items():
             if not self.covered(name, monotonic() - _MEMORY):
                 self._by_strand.pop(name, None)
@@ -116,6 +127,7 @@ def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times
             others.append(by_key.setdefault(key, Times(key.decode(), strand)))
         call = by_key[key]
         call.needed, call.left, call.ended = (now - float(age) for age in ages)
+        call.ended = min(call.ended, call.closed)
     return others
 
 
