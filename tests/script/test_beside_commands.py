@@ -3,9 +3,12 @@
 import socket
 import subprocess
 import time
+from unittest.mock import Mock
 
 import psutil
 import pytest
+
+from lookahead.script.children.proc_looks import ProcLooks
 
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 HEAD = """
@@ -172,6 +175,13 @@ def test_a_look_in_proc_for_a_replayed_command_parks_until_it_is_settled(attempt
 
 
 def test_other_looks_in_proc_beside_a_replayed_command_do_not_park(attempts):
-    look = "seen = psutil.Process().is_running() and psutil.cpu_count() > 0"
+    look = "seen = psutil.Process().is_running() and os.path.isdir('/proc') and Path('/dev/stdout').resolve() != ''"
     crash(attempts, f"import psutil\nchild = start(':')\n{look}\ngo(), child.wait(), psutil.pids()")
     assert attempts.finish() == "True\n"
+
+
+@pytest.mark.parametrize("has_ended", [True, False])
+def test_a_listing_parks_only_beside_one_that_has_not_ended(has_ended):
+    parts, process = Mock(**{"home.is_trial": False}), Mock(pid=7, real=0, is_ending=lambda: has_ended)
+    assert ProcLooks(parts, {7: process}).redirect("listdir", b"/proc") == b"/proc"
+    assert parts.steps.park_unless_allowed.called != has_ended

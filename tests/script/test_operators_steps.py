@@ -307,9 +307,18 @@ def test_a_local_run_that_ends_by_os_exit_has_its_code(attempts):
     attempts.run()
     shown = json.loads(attempts.cli("show", "r", "--json").stdout)
     assert (shown["state"], shown["exit_code"]) == ("finished", 3)
+    assert attempts.cli("delete", "r").code == 2
     assert attempts.cli("resume", "--wait", "r").code == 3, "it may stand for a crash, so it can still be resumed"
     assert attempts.scripts.cli("resume", "--wait", "r", **attempts.how({"MENDED": ""})).code == 0
     assert attempts.notes() == ["1"]
+
+
+def test_a_row_that_ends_by_os_exit_is_resumed_with_its_batch(attempts):
+    attempts.write("tool(note)(1), 'MENDED' in os.environ or os._exit(3)")
+    (attempts.cwd / "rows.txt").write_text("a\n")
+    assert attempts.cli("run", "--each", "rows.txt", "--batch", "b", attempts.path, "{}").code
+    resumed = attempts.scripts.cli("resume", "--batch", "b", "--wait", **attempts.how({"MENDED": ""}))
+    assert (resumed.code, attempts.notes()) == (0, ["1"]), resumed.stderr
 
 
 def test_a_local_run_whose_handler_exited_at_a_sigterm_is_taken_by_resume(attempts):

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from lookahead.core import parking
 from lookahead.core.config import Config
+from lookahead.core.errors import SUDDEN
 from lookahead.core.kept import File, Tally
 from lookahead.store.endings import ACTIVE, exit_code, reason_of
 
@@ -128,5 +129,6 @@ def calls(timeline: Sequence[Span]) -> dict[str, int]:
 
 
 def kept_as(run: Run) -> str:
-    """The state that `prune` and `delete` go by. A run that passed a limit can go on, like an interrupted one."""
-    return "interrupted" if run.state == "finished" and run.ending and run.ending.has_passed_limit else run.state
+    """The state that `prune` and `delete` go by. One that a limit or `os._exit` has cut short can go on."""
+    is_cut_short = run.ending and (run.ending.has_passed_limit or SUDDEN in run.ending.notes)
+    return "interrupted" if run.state == "finished" and is_cut_short else run.state

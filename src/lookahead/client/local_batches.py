@@ -13,7 +13,7 @@ from contextlib import closing, contextmanager, suppress
 
 from lookahead.client.local import Local
 from lookahead.core.api import Conflict, UnknownRun
-from lookahead.core.errors import UsageError
+from lookahead.core.errors import SUDDEN, UsageError
 from lookahead.core.limits import PASSED, is_raised
 from lookahead.core.polling import holds_within
 from lookahead.core.settings import MODULE, Settings, absolute, run_folder, state_folder
@@ -29,11 +29,13 @@ _STOP_SECONDS = 30.0
 
 
 def present_outcome(run: str) -> str:
-    """That of a row whose run has been started, by the run's own record."""
+    """That of a row whose run has been started, by the run's own record. One that `os._exit` has ended can go on."""
     try:
-        return endings.outcome_of(Local().run(run))
+        found = Local().run(run)
     except UnknownRun:
         return "interrupted" if os.path.exists(run_folder(run)) else "deleted"
+    is_sudden = found.state == "finished" and found.ending and SUDDEN in found.ending.notes
+    return "interrupted" if is_sudden else endings.outcome_of(found)
 
 
 def passed_limit(run: str) -> str:

@@ -27,16 +27,19 @@ class ProcLooks:
     def __init__(self, parts: Commands, processes: dict[int, Any]) -> None:
         self._parts, self._processes, self._is_settled = parts, processes, False
 
-    def redirect(self, given: object) -> object:
-        """Return the path to use in place of this argument of the script's."""
+    def redirect(self, function: str, given: object) -> object:
+        """Return the path to give that function in place of the script's."""
         if not isinstance(given, str | bytes | os.PathLike):
             return given
         top, _, below = (path := os.fsdecode(given)).removeprefix("/").partition("/")
         if top != "proc" or not path.startswith("/"):
             return given
         name, slash, rest = below.partition("/")
-        left_out = {str(one.pid): one.child for one in list(self._processes.values()) if not one.real}
-        if not (name in left_out if name else left_out) or not origin.users_frame():
+        left_out = {str(one.pid): one for one in list(self._processes.values()) if not one.real}
+        is_listing = not name and function in ("listdir", "scandir")
+        if not (name in left_out or is_listing) or not origin.users_frame():
+            return given
+        if is_listing and all(one.is_ending() for one in left_out.values()):
             return given
         steps = self._parts.steps
         if not (self._is_settled or self._parts.home.is_trial):
@@ -45,5 +48,5 @@ class ProcLooks:
             steps.settled.spend(_KEY)
         if not name:
             return given
-        path = f"/proc/{left_out[name]}{slash}{rest}"
+        path = f"/proc/{left_out[name].child}{slash}{rest}"
         return os.fsencode(path) if isinstance(os.fspath(given), bytes) else path
