@@ -43,3 +43,19 @@ def test_each_command_refuses_until_the_operator_vouches_for_the_machine(cluster
     assert client.prune(0, states=["cancelled"], submitter=name) == {}
     assert scripts.cli("cancel", "--cluster", cluster.config, "--force", "--batch", name).code == 0
     assert client.prune(0, states=["cancelled"], submitter=name) == {"cancelled": 1}
+
+
+def test_a_row_that_waits_for_its_turn_again_is_asked_about_too(cluster, scripts):
+    client, name = Client(cluster.config), uuid.uuid4().hex
+    script, run = scripts.write("import time\nprint('on', flush=True)\ntime.sleep(600)"), f"{name}.2"
+    client.submit_batch(script, each=[1, 2], name=name)
+    wait_until(lambda: all(row.stdout for row in client.results(name)))
+    asyncio.run(add_script(client.config, run, client.show(run).epoch))
+    with pytest.raises(Conflict, match="far has not said"):
+        client.cancel_batch(name)
+    client.submit_batch(script, each=[1, 2], name=name, max_live=1, start=False)
+    client.resume_batch(name)
+    for command in (lambda: client.cancel_batch(name), lambda: client.delete_batch(name, force=True)):
+        with pytest.raises(Conflict, match="far has not said"):
+            command()
+    client.cancel_batch(name, force=True)

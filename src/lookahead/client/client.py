@@ -552,7 +552,7 @@ class Client:
             self._local_batches().change_script(name, code)
         elif isinstance(self._backend, Remote) and (code or env):
             self._backend.change_batch(batch, code, dict(env or {}))
-        if self.config and (code or env or repeat_effects):
+        if code or env or repeat_effects:
             for result in self._batches.results(batch, ("cancelled",), False):
                 if result.run.id != run_id(name, result.number):  # A command that was cut off may have made this one.
                     runs.append(ids_before(result.run.id)[-1])

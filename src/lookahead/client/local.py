@@ -58,6 +58,10 @@ def _refuse_submitter(submitter: str | None) -> None:
         raise UsageError("local runs have no submitter: leave out --submitter, or add --cluster")
 
 
+def _still_running(pids: Sequence[int]) -> str:
+    return f"a command of it is still running, as process {', '.join(map(str, pids))}"
+
+
 def _last_used(run: Run) -> float:
     """A run that was killed has no time of ending."""
     return run.ended or max(path.stat().st_mtime for path in Path(run_folder(run.id)).iterdir())
@@ -133,6 +137,8 @@ class Local:
             self._cancel(run, spares_commands)
 
     def _cancel(self, run: str, spares_commands: bool) -> None:
+        from lookahead.client.strays import kill_family
+
         now = self.run(run)
         pid = sqlite.script_pid(run_folder(run))
         if now.state == "running" and not pid:
@@ -140,21 +146,23 @@ class Local:
         with open(os.open(_file(run, "cancelled"), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as mark:
             mark.write(str(now.epoch))
         if now.state == "running" and pid:
-            from lookahead.client.strays import kill_family
-
             kill_family(pid)  # As on a cluster. A handler could make the run count as finished.
             holds_within(_STOP_SECONDS, lambda: getattr(sqlite.read_run(run), "state", None) != "running")
-        elif not spares_commands:
-            self._kill_strays(run)
+        if not spares_commands:
+            for stray in self._strays(run):
+                kill_family(stray)
+            if not holds_within(_STOP_SECONDS, lambda: not self._strays(run)):
+                raise Conflict(f"run {run} is cancelled, but {_still_running(self._strays(run))}: end it yourself")
 
-    def _kill_strays(self, run: str) -> None:
-        """End the commands that have outlived a killed script. Only their age tells them from those of its retries."""
+    def _strays(self, run: str) -> list[int]:
+        """The commands that have outlived a killed script. Only their age tells them from those of its retries."""
         from lookahead.client import strays
 
-        began, saved = self.run(run).submitted, spool.read(spool.trail_of(run))
-        later = (other.submitted for other, _ in self._others_in_line(run, saved) if other.submitted > began)
-        for pid in strays.of_unended_commands(saved, until=min(later, default=math.inf)):
-            strays.kill_family(pid)
+        if not (found := sqlite.read_run(run)) or kept_as(_as_stopped(found)) == "finished":
+            return []
+        saved = spool.read(spool.trail_of(run))
+        others = (other.submitted for other, _ in self._others_in_line(run, saved))
+        return strays.of_unended_commands(saved, min((at for at in others if at > found.submitted), default=math.inf))
 
     def _others_in_line(self, run: str, saved: Sequence[bytes]) -> Iterator[tuple[Run, list[bytes]]]:
         """Yield the runs that this one is a retry of, and its own retries, each with its trail."""
@@ -182,6 +190,8 @@ class Local:
         if local_rows.is_driven(run, "waiting"):
             raise Conflict(f"run {run} is queued: stop it with `lookahead cancel`, then delete it")
         with self._turn(run):
+            if pids := self._strays(run):
+                raise Conflict(f"run {run} is kept, since {_still_running(pids)}: end that with `lookahead cancel`")
             if not sqlite.delete(run_folder(run)):
                 raise Conflict(f"run {run} is still going: stop it with `lookahead cancel`, then delete it")
 
@@ -191,7 +201,7 @@ class Local:
         for run in self.runs(sys.maxsize, None):
             with suppress(FileNotFoundError):  # Something else has just deleted it.
                 is_chosen = (state := kept_as(run)) in states and _last_used(run) <= before
-                if is_chosen and not local_rows.is_driven(run.id):
+                if is_chosen and not local_rows.is_driven(run.id) and not self._strays(run.id):
                     counts[state] += dry or self._delete_unless_resumed(run)
         return dict(+counts)
 

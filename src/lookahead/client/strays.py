@@ -59,7 +59,7 @@ def _marked(seed: bytes, since: float, until: float = math.inf) -> list[int]:
     booted, found = time.time() - time.clock_gettime(_CLOCK_BOOTTIME), []
     for pid in proc.pids():
         with suppress(OSError):
-            if leftovers.is_marked(pid, seed) and (born := leftovers.birth(pid)):
+            if pid != os.getpid() and leftovers.is_marked(pid, seed) and (born := leftovers.birth(pid)):
                 is_ours = b"LOOKAHEAD_HEIR=" in Path(f"/proc/{pid}/environ").read_bytes()
                 if not is_ours and since <= booted + (born + 1) / os.sysconf("SC_CLK_TCK") < until:
                     found.append(pid)

@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 QUEUED_AHEAD = 200  # Of each batch. With a look every `_BUSY_SECONDS`, that feeds over 1,000 runs a second.
 _BUSY_SECONDS, _IDLE_SECONDS = 0.1, 0.5
 _FEED_BYTES = 16 << 20  # Each run gets its own copy of the batch's input and environment.
+_STOPPED_ROWS = "cancelled", "parked", "failed", "waiting"  # A resume makes a row with a run wait again.
 _DELETE_PAGE, _DELETE_TRIES = 200, 12
 _EXPIRY_REST = 2.0  # Times as long as a page took, so that saves do not queue behind the deletes.
 
@@ -65,7 +66,7 @@ class Batches:
         self._host.check_soon()
         if (await self.store.status(batch.name)).state != "cancelled":
             raise Conflict(f"batch {batch.name} was not cancelled, since another command changed it first")
-        await self._actors.confirm_cancelled(await self.store.runs_in(batch, "cancelled"), force)
+        await self._actors.confirm_cancelled(await self.store.runs_in(batch, *_STOPPED_ROWS), force)
 
     async def stop_matching(
         self, submitter: str | None, script: str | None, asked: float | None, team: str | None
@@ -100,7 +101,7 @@ class Batches:
         self._asked.set()
 
     async def delete(self, batch: BatchStatus) -> None:
-        if lingering := await self._actors.lingering(await self.store.runs_in(batch, "cancelled", "parked", "failed")):
+        if lingering := await self._actors.lingering(await self.store.runs_in(batch, *_STOPPED_ROWS)):
             await self._actors.require_none(min(lingering), "deleted")
         if not await self.store.begin_deleting(batch):
             raise Conflict(f"batch {batch.name} is running: stop it with `lookahead cancel --batch`, then delete it")
