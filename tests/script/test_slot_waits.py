@@ -242,10 +242,10 @@ async def main():
         [task.cancel() for task in tasks], await asyncio.wait(tasks)
 
 began = time.time()
-asyncio.run(main()), post("release/a"), post("set")
+asyncio.run(main()), post("release/a"), post("set"), post("quick/b")
 limits = {"poll": time.time() + 0.5}
 while time.time() < limits["poll"]:
-    post("set")
+    post("quick/b")  # A side effect would lose time to the disk.
 print(time.time() - began > sum([1800, 1800]))
 """
 CANCELLED = """
@@ -306,7 +306,7 @@ slot_waits.learn = lambda *args, learn=slot_waits.learn: (select.select([], [], 
 post("set"), post("quick/a")
 until = time.time() + 1
 while time.time() < until:
-    post("set")
+    post("quick/b")
 """
 
 
