@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 import uuid
 
 import pytest
@@ -237,6 +238,19 @@ def test_an_idempotent_command_that_was_cut_short_finds_the_folder_as_it_was(run
 def test_what_is_left_of_such_a_command_is_ended_first(run):
     source = CUT_SHORT.replace("kill -9 $PPID", "{ kill -9 $PPID; while :; do echo late >> log; sleep 0.01; done; }")
     assert run(source, "local", "1")[0] == run(source)[0]
+
+
+def test_what_such_a_command_writes_long_after_the_crash_is_taken_back(attempts):
+    attempts.write("""
+        import subprocess
+        late = "exec >&- 2>&-; kill -9 $PPID; for n in $(seq 30000); do echo late >> log; sleep 0.01; done"
+        line = "echo begun >> log; [ -z ${CRASH+1} ] || { %s; }" % late
+        tool(idempotent=True)(lambda: subprocess.run(line, shell=True))()
+        print(open("log").read())
+    """)
+    attempts.crash()
+    time.sleep(6)  # At least the 5 s in which any change is put down to the command.
+    assert attempts.finish().split() == ["begun"]
 
 
 BESIDE = """

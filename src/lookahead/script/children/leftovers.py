@@ -17,6 +17,7 @@ from zlib import crc32
 from lookahead.process import proc
 from lookahead.record import notes
 from lookahead.script.children import pipes
+from lookahead.script.files import raw
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -123,13 +124,16 @@ class Leftovers:
             self._watch(pid)
         return None
 
-    def kill_cut_short(self, but: Container[int]) -> None:
-        """End what is left of a command that a crash has cut short, before it runs again."""
+    def kill_cut_short(self, but: Container[int]) -> int:
+        """End what is left of a command that a crash has cut short, before it runs again. Return when, or 0 if none."""
+        killed_at = 0
         for pid in self._orphans(proc.pids()):
             family = pid, *proc.ancestors(pid)
             if not any(one in but or one in self._running or one in self._earlier for one in family):
                 with suppress(OSError):
                     posix.kill(pid, _SIGKILL)
+                    killed_at = raw.now()
+        return killed_at
 
     def kill_old_copy(self, old: int, born: int) -> None:
         """End one process that has outlived a crash, with its descendants, before it is started again."""
