@@ -105,6 +105,14 @@ def test_a_name_from_random_is_not_given_to_another_item(place):  # noqa: F811
     assert "a" in texts(place)
 
 
+@LOCAL
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script that takes the next free name does the same")
+def test_a_script_that_asks_again_before_it_skips_a_numbered_file_does_not_park(place):  # noqa: F811
+    body = 'text = ask(item)\nif not (path := out / f"r{item}.txt").exists(): path.write_text(text)'
+    place.fail_after(loop(body, "1"))
+    assert place.retry(loop(body, "12")).code == 0
+
+
 @pytest.mark.parametrize(
     "body",
     [

@@ -10,6 +10,7 @@ from contextlib import closing, suppress
 import psutil
 import pytest
 from support.clusters import discard_disks, primary, running_cluster, wait_for_archive
+from support.mock_provider import MockProvider
 from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.store_nodes import STORES, StoreNodes
@@ -17,7 +18,7 @@ from support.stores import joined
 from support.waiting import wait_until
 
 from lookahead import Client
-from lookahead.cluster import control, layout, programs
+from lookahead.cluster import backup, control, layout, programs
 from lookahead.cluster.chains import About, Chain, Chains
 from lookahead.cluster.node import pid_of
 from lookahead.cluster.scratch import replayed
@@ -174,6 +175,28 @@ def test_a_run_that_a_restore_brings_back_does_not_repeat_what_its_deleted_retry
         cluster.command("start", "gateway1")
         assert (client.wait(client.retry("a", scripts.write(pays))).code, paid.read_text()) == (75, "once\n")
         assert client.wait(client.settle("a-retry1", False).id).code == 0
+
+
+def test_a_file_is_restored_again_once_the_run_that_it_brought_back_is_sealed(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", *ONE_OF_EACH) as cluster, MockProvider(scripts) as server:
+        client, file = Client(cluster.config), tmp_path / "store.backup"
+        posts = scripts.write(f"import urllib.request\nurllib.request.urlopen('{server.url}', b'{{}}').read()")
+        assert client.run(posts, run_id="a").code == 0
+        cluster.command("backup", file)
+        client.delete("a")
+        client.run(posts, run_id="later")
+        cluster.command("stop", "gateway1")
+        wait_for_archive(client.config)
+        cluster.command("restore", file, "--replace")
+        cluster.config.write_text("seal_after_minutes = 0.01\n" + cluster.config.read_text())
+        cluster.command("start", "gateway1")
+        with backup.connect(client.config) as store:
+            wait_until(lambda: not store.execute("SELECT FROM lookahead.runs WHERE object IS NULL").fetchall())
+        cluster.command("stop", "gateway1")
+        wait_for_archive(client.config)
+        cluster.command("restore", file, "--replace")
+        cluster.command("start", "gateway1")
+        assert {run.id: run.state for run in client.list()} == {"a": "finished", "later": "finished"}
 
 
 def test_a_restore_brings_back_the_deleted_rows_of_a_batch(scripts, tmp_path):

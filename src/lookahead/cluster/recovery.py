@@ -31,7 +31,7 @@ from lookahead.cluster.scratch import Scratch
 from lookahead.core.config import Config
 from lookahead.core.errors import UsageError
 from lookahead.core.parking import moment
-from lookahead.store import memory
+from lookahead.store import memory, rollback
 from lookahead.store.base import Kind
 
 _LINEAGE = "SELECT to_jsonb(v) ->> 'lineage' FROM lookahead.version v"
@@ -243,7 +243,8 @@ def _runs_set_back(scratch: Scratch) -> list[str]:
     That is so if the archive has followed the store through the restore of an older backup.
     """
     with scratch.connect() as past, scratch.connect(_BACKUP) as saved:
-        runs = [run for (run,) in past.execute("SELECT id FROM runs WHERE lost_record IS NOT NULL")]
+        doubted = f"SELECT id FROM runs WHERE lost_record IS NOT NULL AND {rollback.MAY_GO_ON}"
+        runs = [run for (run,) in past.execute(doubted.encode())]
         reached = {run: deeds for run, *deeds in past.execute(_DEEDS, [runs])}
         return sorted(run for run, *deeds in saved.execute(_DEEDS, [runs]) if deeds > reached[run])
 

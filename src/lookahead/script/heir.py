@@ -317,6 +317,7 @@ class Heir:
         if not self._heading.may_repeat:
             reason = f"this retry is about to {verb} {short}, which run {self._heading.earlier} "
             reason += "has changed already. " if self._knows_files else "may have changed already. "
+            reason += "The new file may be one of that run's once more. " * short.endswith("/")
             reason += "Settled as done, all its appends to that file are left out. " * can_skip
             self._steps.park(f"{reason}{self._ways_on()}.", origin.line(), key)
         if not short.endswith("/") and inputs.has_inherited_draws():  # A file that is new in its folder replaces no id.

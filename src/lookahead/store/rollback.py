@@ -14,7 +14,7 @@ from lookahead.store.base import Ending
 
 # A run that passed a limit counts as finished, but a submit with a higher one continues it.
 PASSED_LIMIT = f"coalesce(position(decode('{pack(PASSED).hex()}', 'hex') IN ending) > 0, false)"
-_MAY_GO_ON = f"(state <> 'finished' OR {PASSED_LIMIT})"
+MAY_GO_ON = f"(state <> 'finished' OR {PASSED_LIMIT})"
 _MAY_REPEAT = "Whatever this run did after that is not in its record, and going on would do it again"
 
 
@@ -39,7 +39,7 @@ def fail_unfinished(cause: str, until: float) -> str:
     ending = _literal(Ending(1, None, {"error": f"{reason}. To go on all the same, resume it and then settle it"}))
     return (
         f"UPDATE runs SET {_stop_as('failed', ending)}, "
-        f"lost_record = {_doubt(reason)} WHERE {_MAY_GO_ON} AND lost_record IS NULL "
+        f"lost_record = {_doubt(reason)} WHERE {MAY_GO_ON} AND lost_record IS NULL "
         f"AND greatest((changes -> -1 -> 0)::numeric, extract(epoch FROM greatest(submitted, ended))) <= {until}"
     )
 
@@ -47,7 +47,7 @@ def fail_unfinished(cause: str, until: float) -> str:
 def park_unfinished(cause: str) -> str:
     """A statement that parks every active run, and any other once it is resumed. `cause` completes "the store"."""
     ending = _doubt(f"the store {cause}. {_MAY_REPEAT}")
-    return f"UPDATE runs SET {_stop_as('parked', ending)}, lost_record = {ending} WHERE {_MAY_GO_ON}"
+    return f"UPDATE runs SET {_stop_as('parked', ending)}, lost_record = {ending} WHERE {MAY_GO_ON}"
 
 
 def doubt_finished(cause: str) -> str:
