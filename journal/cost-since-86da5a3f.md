@@ -10,6 +10,9 @@ These are local runs. The cluster was not timed this way.
 | A loop with an unmarked command, from `benchmarks/side_effects`, `--jobs 2 --work 0 --scale 0.1` | 6acdadd8 | 3.52x, 5.27x, 5.29x | **0.91x, 0.96x, 0.96x** |
 | The same loop with `writes=` | 6acdadd8 | 3.53x, 5.32x, 5.31x | 3.56x, 5.31x, 4.92x |
 
+[Stored calls never start early](bugs/unused_guess_stays_stored.md). `openai_responses_previous.py` in `benchmarks/frameworks`, with 24 stored calls of 1 s,
+took 3.59, 3.36 and 3.81 s before, and **25.4, 25.6 and 25.6 s** at 004ffc19, which is Python's own time. Calls with `store=False` still overlap.
+
 The third row is the price of [model calls that wait for side effects](model-eras.md). An earlier series, at f16cc83f, had a pair of 4.80x and 4.15x on the twelve,
 while the new code's cores waited 180 s for their host.
 
@@ -31,7 +34,6 @@ The trail and the protocol went from version 4 to 5, and the store gained migrat
 | Open calls are counted | A short-lived row in the store for each open model call | From the code |
 | Rates count from the write | One more message for each call under a rate | From the code |
 | An unknown extension's `poll` or `read` is a wait | Lookups run in order beside such a library | From the code |
-| No cancelled guess stays stored | Stored calls do not overlap under a cancellable quota | From the code |
 
 ## Parks
 
