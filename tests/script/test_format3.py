@@ -1,7 +1,7 @@
 """Local runs that 0.3.0 left interrupted end as under plain Python and repeat nothing, or park for lack of proof.
 
 `format3.json` has each one's trail, results and files. To make it: `python THIS_FILE /path/to/0.3.0/bin/lookahead`,
-with `tests` on PYTHONPATH.
+with `tests` on PYTHONPATH. The record of `SHARED_LOG` is from 86da5a3f.
 """
 
 import json
@@ -171,6 +171,19 @@ threading.Thread(target=lambda: [send("/look"), has_called.set(), threading.Even
 has_called.wait(), send("/look/0"), print("CRASH" in os.environ, flush=True), send("/look/1"), crash()
 send("/act", b"")
 """
+SHARED_LOG = "a line beside a command's"
+UNPROVED[SHARED_LOG] = """
+import posix, select
+log = open("log", "w")
+child = subprocess.Popen("until [ -s log ]; do sleep 0.01; done; echo late", shell=True, stdout=log)
+for _ in range(0 if "CRASH" in os.environ else 3000):  # Until replay has had the command's end, which is at once.
+    posix.fstat(log.fileno()).st_size or select.select([], [], [], 0.01)
+print("own", file=log, flush=True)
+child.wait(), send("/look")
+if "CRASH" in os.environ:
+    posix.kill(os.getpid(), 9)  # The runtime gets no warning of this.
+log.close()
+"""
 
 
 @contextmanager
@@ -303,6 +316,17 @@ def test_it_stays_parked_until_it_is_settled(scripts, tmp_path, case, reason):
         assert outcome.code == 0, outcome.stderr
         outcome = scripts.ahead(top / "script.py", options=["--run-id", "r"], **how)
         assert outcome.code == 0, outcome.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record does not say who wrote first")
+def test_a_line_beside_a_commands_is_not_written_twice(scripts, tmp_path):
+    lay_out(top := tmp_path / "old", SHARED_LOG)
+    unpack(json.loads(STORED.read_text())[SHARED_LOG], top)
+    with server() as (env, _):
+        how = {"cwd": top / "cwd", "env": env | {"LOOKAHEAD_STATE": str(top / "state")}}
+        if scripts.ahead(top / "script.py", options=["--run-id", "r"], **how).code == 75:
+            scripts.cli("settle", "r", "--not-done", "--wait", **how)
+    assert (top / "cwd/log").read_text() == "own\nlate\n"
 
 
 if __name__ == "__main__":
