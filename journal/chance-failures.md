@@ -102,5 +102,14 @@ About 3,000 tests ran with random delays of up to 80 ms before each ready socket
 The conversation shows a cost of the product. With calls of up to 1 s, later snapshots and lanes guess wrongly again: up to 11 wrong calls for 8 needed ones.
 The output is right, and only the general limit on waste bounds the cost. That was not changed.
 
-Three kinds of failure were put down to the method, and left. A delay that is a sleep counts as a wait of the script's, which makes its early lookups stale.
-A gateway that is paused again and again hands its runs to others, which the stand-in runner does not expect. And a patched socket makes a function not closed.
+Two kinds of failure were put down to the method, and left. A gateway that is paused again and again hands its runs to others, which the stand-in
+runner does not expect. And a patched socket makes a function not closed.
+
+## A lost core that counts as a wait
+
+A test of cookies saw 9 or 10 requests for 8 calls, in 2 of about 500 runs with no injected delay. Pausing the script showed a cause, likely that one. Once a script
+has made an HTTP client or a socket, one switch of context between two calls counts as a wait, and its early lookups are made again. That is the safe side, so it stays.
+A preloaded library that fakes such switches failed five of 856 tests. Their scripts now have `NO_STALLS` from `tests/support/scripts.py`, and their counts are unchanged.
+Two tests of overlap also gave the shadow only 3 or 4 s. Their server now holds its answers until the requests overlap.
+
+Of 432 tests on the virtual clock, 427 kept the same schedule in three runs. The other five vary, probably with the order of the gateway's sets.

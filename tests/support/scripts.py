@@ -17,11 +17,17 @@ from lookahead.bench import TOOLS
 from lookahead.sim.client import most_at_once as overlap
 from lookahead.sim.settings import EFFECTS
 
-__all__ = ["LOOKAHEAD", "Outcome", "Scripts", "overlap"]
+__all__ = ["LOOKAHEAD", "NO_STALLS", "Outcome", "Scripts", "overlap"]
 
 LOOKAHEAD = (sys.executable, "-m", "lookahead")
 # Tests make the attempts of one run go different ways by these variables.
 STEERING = "STOP FIRST HANGS SIGNAL KILLS GO FAIL FAILS MEANWHILE NAP WAIT WAITS BY BANNER LACKING FULL"
+# A line for a script whose early lookups are counted. They are made again after a wait, and the runtime has to take
+# it for one if the machine stalls, or if a kernel's lock takes the core from a script that has opened a socket.
+NO_STALLS = (
+    "from lookahead.script.ordering import brief_waits as _brief, waits as _waits; "
+    "_waits._BLOCKED, _brief.has_waited_since = 100, lambda *_: False"
+)
 
 
 class Outcome(NamedTuple):

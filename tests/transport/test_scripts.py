@@ -6,7 +6,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from support.scripts import overlap
+from support.scripts import NO_STALLS, overlap
+from support.waiting import wait_until
 from transport.odd_server import CLOSED, KEPT_OPEN, reply
 
 from lookahead.transport import bridge, places
@@ -160,19 +161,26 @@ def slowly(body, *headers):
     return reply(body.encode(), "200 OK", *headers)
 
 
-FETCH = """
+def together(server, count, body, *headers):
+    """No answer comes before so many requests have, so they overlap at any speed."""
+    wait_until(lambda: len(server.seen) >= count)
+    return slowly(body, *headers)
+
+
+FETCH = f"""
         import sys, uuid, httpx
         from lookahead import tool
-        client = httpx.Client(base_url=sys.argv[1], trust_env=False)
+        {NO_STALLS}
+        client = httpx.Client(base_url=sys.argv[1], timeout=100, trust_env=False)
         @tool(prefetch=True)
         def fetch(n, **headers):
-            return client.get("/page", params={"n": n}, headers=headers).text
+            return client.get("/page", params={{"n": n}}, headers=headers).text
 """
 
 
 def test_a_balancers_changing_cookie_and_a_trace_id_cause_no_miss(scripts, server):
     counter = itertools.count()
-    server.answers["page"] = lambda target, _: slowly(target, f"Set-Cookie: AWSALB={next(counter)}; Path=/")
+    server.answers["page"] = lambda url, _: together(server, 4, url, f"Set-Cookie: AWSALB={next(counter)}; Path=/")
     path = scripts.write(FETCH + "        for n in range(8): print(fetch(n, **{'X-B3-TraceId': uuid.uuid1().hex}))")
     assert scripts.ahead(path, server.url).stdout.split() == [f"/page?n={n}" for n in range(8)]
     assert len(server.seen) == 8
@@ -195,7 +203,7 @@ def test_no_guess_answers_another_user(scripts, server):
 
 
 def test_https_with_the_scripts_own_roots_is_prefetched(scripts, tls_server):
-    tls_server.answers["page"] = lambda target, _: slowly(target)
+    tls_server.answers["page"] = lambda target, _: together(tls_server, 3, target)
     path = scripts.write(FETCH.replace(", trust_env=False", "") + "        for n in range(6): print(fetch(n))")
     outcome = scripts.ahead(path, tls_server.url, env={"SSL_CERT_FILE": str(tls_server.ca_file), "NO_PROXY": "*"})
     assert outcome.stdout.split() == [f"/page?n={n}" for n in range(6)]
