@@ -167,6 +167,19 @@ async def test_so_do_the_errors_of_one_that_it_went_on_beside(gateway):
     assert attempt.text(2).split() == [str(number + 1) for number in range(5000)]
 
 
+async def test_a_write_to_standard_error_is_not_passed_on_without_its_count(gateway):
+    """The script dies between the two, so a resume will make that write again."""
+    attempt = gateway.start("""
+import os, posix
+from lookahead.record import facts
+os.write(2, b"same\\n"), posix.write(2, b"not counted\\n")
+facts.Facts.note = lambda *_: (posix.write(2, b"nor this\\n"), posix.kill(os.getpid(), 9))
+os.write(2, b"same\\n")
+""")
+    await attempt.end()
+    assert attempt.text(2) == "same\nnot counted\nnor this\n"
+
+
 async def test_a_script_that_kills_its_group_is_blamed_and_its_runner_goes_on(gateway):
     assert (await gateway.start("import os; os.killpg(0, 9)").first(Ended)).blame
     assert await gateway.start("print('next')").output() == "next\n"

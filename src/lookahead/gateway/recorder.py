@@ -100,7 +100,7 @@ class Recorder:
         if data := output.data[written - output.offset :]:
             self._written[output.stream] += len(data)
             self._output.setdefault(output.stream, bytearray()).extend(data)
-            self._hold(len(data))
+            self._hold(len(data), room=2 if output.stream == 2 else 1)  # A count of that write may come next.
 
     def after(self, then: Callable[[], None]) -> None:
         """`then` is called once everything so far is saved."""
@@ -147,9 +147,9 @@ class Recorder:
             await self._flushed.wait()
             self._release()
 
-    def _hold(self, size: int) -> None:
+    def _hold(self, size: int, room: int = 1) -> None:
         self._held += size
-        if self._held >= _HELD_BYTES:
+        if self._held >= room * _HELD_BYTES:
             self._release()
         else:
             self._saver.later(self._release)

@@ -24,7 +24,9 @@ class Backlog:
         """Returns whether a `Sync` must follow this message."""
         self._messages.append(message)
         self._bytes += _size(message)
-        if self._asked is not None or (len(self._messages) < _MOST_MESSAGES and self._bytes < _MOST_BYTES):
+        room = 2 if type(message) is Output and message.stream == 2 else 1  # Its count, if it has one, comes next.
+        is_full = len(self._messages) >= room * _MOST_MESSAGES or self._bytes >= room * _MOST_BYTES
+        if self._asked is not None or not is_full:
             return False
         self._asked = len(self._messages)
         return True

@@ -9,9 +9,10 @@ from __future__ import annotations
 
 import posix
 import sys
+from functools import partial
 from zlib import crc32
 
-from lookahead.core.messages import CaughtUp, Output, Withdrawn
+from lookahead.core.messages import CaughtUp, Logging, Output, Withdrawn
 from lookahead.process import origin
 from lookahead.record import facts, trail
 from lookahead.script.files import raw
@@ -26,6 +27,8 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
 
     Key = tuple[int, int, int]  # The step of the tool call in progress or 0, the steps made in that, and a place.
+
+_LONGEST_HELD = 64 << 10
 
 
 class Logged:
@@ -56,24 +59,38 @@ class Logged:
         if is_repeat:
             return memoryview(data).nbytes
         if writer is None:
-            return self._write_new(plain, data)
+            size = self._write_new(plain, data)
+            self._link.drain()
+            return size
         scope, counts = steps.scope.get().number, self._counts.setdefault(writer, {})
         key = scope, steps.strands.current().counts.get(("step", scope), 0), _place()
         counts[key] = count = counts.get(key, 0) + 1
         if count <= self._due.get(writer, {}).get(key, 0):
             return memoryview(data).nbytes
-        size = self._write_new(plain, data)
+        size = self._write_new(partial(self._write_announced, plain), data)
         row = *key, count, size or 0, crc32(bytes(memoryview(data))[: size or 0])
         steps.facts.note(facts.LOGGED.of(writer), row)  # A crash before this loses nothing.
         steps.journal.flush()
+        self._link.drain()
         return size
 
     def _write_new(self, plain: Callable[[Any], Any], data: Any) -> Any:
         if not self._is_sifted:
             return plain(data)
-        self._link.send(Output(2, 0, data := bytes(memoryview(data))))
-        self._link.drain()
+        self._link.queue(Output(2, 0, data := bytes(memoryview(data))))  # It goes together with its count.
         return len(data)
+
+    def _write_announced(self, plain: Callable[[Any], Any], data: Any) -> Any:
+        """The runner keeps these bytes back until their count comes, so that both are saved or neither is."""
+        if not 0 < memoryview(data).nbytes <= _LONGEST_HELD:
+            return plain(data)
+        try:
+            self._link.send(Logging(bytes(memoryview(data))))
+            self._link.drain()
+            return plain(data)
+        except BaseException:
+            self._link.send(Logging(b""))
+            raise
 
     def forgive_strand(self) -> None:
         """This thread or task is about to make again a step that was cut short, so what it writes next is new."""
