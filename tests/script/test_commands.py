@@ -240,17 +240,42 @@ def test_what_is_left_of_such_a_command_is_ended_first(run):
     assert run(source, "local", "1")[0] == run(source)[0]
 
 
+def await_grace(attempts):
+    """Until the 5 s are over in which any change is put down to the command."""
+    (ended,) = attempts.scripts.state.glob("runs/*/ended")
+    wait_until(lambda: 0 < ended.stat().st_mtime < time.time() - 6)
+
+
 def test_what_such_a_command_writes_long_after_the_crash_is_taken_back(attempts):
     attempts.write("""
-        import subprocess
+        import posix, select, subprocess
+        if posix.access("log", os.F_OK):
+            select.select([], [], [], 0.05)  # The clock that stamps files is coarse.
+            size = posix.stat("log").st_size
+            while posix.stat("log").st_size == size:  # Until the command has written during this attempt.
+                select.select([], [], [], 0.01)
         late = "exec >&- 2>&-; kill -9 $PPID; for n in $(seq 30000); do echo late >> log; sleep 0.01; done"
         line = "echo begun >> log; [ -z ${CRASH+1} ] || { %s; }" % late
         tool(idempotent=True)(lambda: subprocess.run(line, shell=True))()
         print(open("log").read())
     """)
     attempts.crash()
-    time.sleep(6)  # At least the 5 s in which any change is put down to the command.
+    await_grace(attempts)
     assert attempts.finish().split() == ["begun"]
+
+
+def test_a_late_edit_beside_such_a_command_parks_and_stays(attempts):
+    attempts.write("""
+        import subprocess
+        line = "[ -z ${CRASH+1} ] || { exec >&- 2>&-; kill -9 $PPID; exec sleep 600; }; cat config"
+        tool(idempotent=True)(lambda: subprocess.run(line, shell=True))()
+    """)
+    (config := attempts.cwd / "config").write_text("old")
+    attempts.crash()
+    await_grace(attempts)
+    config.write_text("new")
+    assert "config has changed" in attempts.park()
+    assert attempts.settle("--not-done").stdout == "new"
 
 
 BESIDE = """
