@@ -51,7 +51,7 @@ def test_a_killed_run_is_kept_while_its_command_lives(start):
     client.delete("a", force=True)
 
 
-def test_the_new_code_of_a_batch_goes_to_its_cancelled_rows_as_retries(scripts, tmp_path, monkeypatch):
+def test_new_code_goes_to_cancelled_rows_though_their_earlier_runs_are_gone(scripts, tmp_path, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
     monkeypatch.chdir(tmp_path)
     source = "from lookahead import tool\nimport time\nprint(tool(prefetch=True)(lambda text: text)(%r), flush=True)\n"
@@ -59,9 +59,13 @@ def test_the_new_code_of_a_batch_goes_to_its_cancelled_rows_as_retries(scripts, 
     client.submit_batch(scripts.write(source % "old" + "time.sleep(600)"), each=[1], name="b")
     wait_until(lambda: next(client.results("b")).stdout)
     client.cancel_batch("b")
+    client.retry_batch("b", scripts.write(source % "next" + "time.sleep(600)", "next.py"))
+    wait_until(lambda: next(client.results("b")).stdout == b"next\n")
+    client.cancel_batch("b")
+    client.delete("b.1", force=True)
     client.retry_batch("b", scripts.write(source % "new", "new.py"))
     client.wait_batch("b")
-    assert [(row.run.id, row.stdout) for row in client.results("b")] == [("b.1-retry1", b"new\n")]
+    assert [(row.run.id, row.stdout) for row in client.results("b")] == [("b.1-retry2", b"new\n")]
 
 
 def test_a_cancel_that_is_one_of_the_runs_own_commands_gets_to_its_end(start):

@@ -23,7 +23,7 @@ from lookahead.core.errors import SUDDEN, UsageError
 from lookahead.core.kept import File, Tally, read_index
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD, OUTPUT
-from lookahead.core.settings import state_folder
+from lookahead.core.settings import run_folder, state_folder
 from lookahead.core.superseded import kept_size, last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
@@ -555,7 +555,8 @@ class Client:
         if code or env or repeat_effects:
             for result in self._batches.results(batch, ("cancelled",), False):
                 if result.run.id != run_id(name, result.number):  # A command that was cut off may have made this one.
-                    runs.append(ids_before(result.run.id)[-1])
+                    earlier = ids_before(result.run.id)[-1]
+                    runs.append(earlier if self.config or os.path.exists(run_folder(earlier)) else result.run.id)
                 elif (code or env) and result.run.own_epochs:  # A resume would go on with the old code.
                     runs.append(result.run.id)
         for result in self._batches.results(batch, FAILURES, False):

@@ -30,6 +30,7 @@ from lookahead.store.record import Record
 
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 5.0
+_END_IT = "end that process, as `lookahead cancel` does unless the run has finished"
 
 
 def started_as(run: str) -> tuple[Origin, str]:
@@ -191,7 +192,7 @@ class Local:
             raise Conflict(f"run {run} is queued: stop it with `lookahead cancel`, then delete it")
         with self._turn(run):
             if pids := self._strays(run):
-                raise Conflict(f"run {run} is kept, since {_still_running(pids)}: end that with `lookahead cancel`")
+                raise Conflict(f"run {run} is kept, since {_still_running(pids)}: {_END_IT}")
             if not sqlite.delete(run_folder(run)):
                 raise Conflict(f"run {run} is still going: stop it with `lookahead cancel`, then delete it")
 
