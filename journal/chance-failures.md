@@ -113,3 +113,21 @@ A preloaded library that fakes such switches failed five of 856 tests. Their scr
 Two tests of overlap also gave the shadow only 3 or 4 s. Their server now holds its answers until the requests overlap.
 
 Of 432 tests on the virtual clock, 427 kept the same schedule in three runs. The other five vary, probably with the order of the gateway's sets.
+
+## Tests with real processes
+
+About 1,300 tests ran with single processes paused for 20 to 300 ms, and about 1,400 with single threads delayed around their sends, wake-ups and forks.
+The delays came from a preloaded library. That alone fails the tests of adopted work and of retried refusals, so those were left to the pauses.
+
+| Test | Cause | Change |
+|---|---|---|
+| Four tests of budgets and charges, found by reading | They released a held call on a sign at the gateway. A call that reached the simulator after that was held for good. All four failed when calls arrived 8 s late | They also wait for the simulator's log, and pass with that delay |
+| A poll after a cancelled call | [The product's](bugs/deadline_after_a_wait_parks.md). Also, the poll's side effects could truly lose 0.5 s on a busy machine, which rightly parks | The product is fixed, and the poll sends reads |
+| A restore from the wrong sources | [The product's](bugs/suspended_restore_fails.md), and only after a stop signal | The product is fixed |
+
+### A thread that seems idle
+
+A generated script that was moved parked twice in about 100 runs with delayed threads, both times on overloaded cores. Before replay applies a checkpoint, it waits until the other threads
+have slept for 3 ms. If one sleeps amid a write by C code, its file differs from the checkpoint, and that doubt outlasts the file's renaming. A trace of a third park showed this.
+That one came in 30 runs with sleeps in C code on replay. None came in 30 in which those threads computed instead, as a thread that waits for a core seems to, or in 40 with sleeps only in the first attempt.
+So a busy machine alone should seldom cause it. The park is on the safe side, and is not fixed. Two scripts that were written to show it every time did not.
