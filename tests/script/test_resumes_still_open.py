@@ -103,3 +103,22 @@ def test_a_spin_does_not_keep_replay_waiting_for_a_thread_that_has_ended(attempt
 def test_nor_for_one_that_lives_on_and_never_comes(attempts):
     crashed(attempts, "ended = threading.Event()" + SPINS.format(ALIVE))
     assert attempts.run().code in (0, 75)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a second interrupt comes, unless the two merge")
+def test_a_timers_interrupt_main_comes_once_on_a_resume(attempts):
+    source = """
+import _thread
+signal.signal(signal.SIGINT, signal.default_int_handler)
+timer = threading.Timer(1, _thread.interrupt_main)
+try:
+    timer.start()
+    for _ in range(3000):
+        time.sleep(0.01)
+except KeyboardInterrupt:
+    print("late")
+timer.join(), tool(note)(1), crash()
+"""
+    attempts.write("import threading, time" + source)
+    assert attempts.run(env={"CRASH": ""}).code == -9
+    assert attempts.finish() == "late\n"

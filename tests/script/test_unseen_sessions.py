@@ -4,7 +4,7 @@ import pytest
 
 from lookahead.script.boundary.drivers.statements import POSTGRES, classify
 
-from .test_clients import HEAD
+from .test_clients import HEAD, cache  # noqa: F401
 from .test_databases import mysql, postgres, trial  # noqa: F401
 
 SETTING = "set_config('app.n', '7', false)"
@@ -89,3 +89,24 @@ def test_a_redis_in_the_scripts_own_memory_has_its_data_after_a_resume(attempts)
     attempts.write(HEAD + IN_MEMORY)
     assert attempts.run(env={"PORT": "0", "CRASH": ""}).code == -9
     assert attempts.finish(env={"PORT": "0"}) == "1 [1] 1 [1] 1\n2 [2] 2 [2] 2\n"
+
+
+WRAPPED = """
+import redis
+
+class Timed(redis.Connection):
+    def _connect(self): return super()._connect()
+    def read_response(self, *args, **options): return super().read_response(*args, **options)
+
+client = redis.Redis(connection_pool=redis.ConnectionPool(connection_class=Timed, host="127.0.0.1", port=PORT))
+print(client.incr("wrapped"))
+stop()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_a_real_redis_behind_a_wrapped_connection_is_not_taken_for_one_in_memory(attempts, cache):  # noqa: F811
+    attempts.write(HEAD + WRAPPED)
+    if (crashed := attempts.run(env={"PORT": str(cache.port), "CRASH": ""})).code != -9:
+        pytest.fail(crashed.stderr)
+    assert attempts.finish(env={"PORT": str(cache.port)}) == "1\n"
