@@ -311,3 +311,23 @@ No chaos checker, and no fault test's limit, timing, workload or seed, was eased
 | `cluster/test_rotation_faults`, a writable folder | Its cluster has `--trust-scripts`. | Sound. Only that setting now leaves the folder writable. The assertions are the same, and `test_secrets` covers the default. |
 | `client/test_crossing_commands`, a late report (new in this range) | A race on a cluster became a test with mocks. | Narrower, but the race could pass without the fix. |
 | Three reproductions (new in this range) | Two wait for the attempt's noted end, not for 1 s. One forbids output before its park. | The third is stricter. The two still leave untested another process that acts before that note. |
+
+## After f244626c
+
+A model that wrote none of the changes read the edits to existing tests from there on. No fault test's limit, timing, workload or seed was eased. Edits that only add cases or remove a mark are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `early/test_no_traces` | Stored calls must never be sent early, where they had to be sent and deleted. | Stricter on what is stored. The overlap that it demanded is gone on purpose. |
+| `frameworks/test_drivers` | Eight drivers send `store=False`, and one has `harmless=store`. | The same waves. **These no longer test their libraries' defaults,** at which they now run in order. |
+| `shadow/test_libraries`, a conversation | One snapshot, and 7 wrong calls for `say` where it allowed 1. A new test demands exactly 1 of the first pass. | **Weaker on total waste.** Its author found that the old bound held only if the run ended before a second pass. |
+| `support/waves` | Where no waste is allowed, a pass that saw part of a wave starts no doubtful guess. | Results and sure calls are checked as before. **Bets made on part of a wave are no longer counted.** |
+| `core/test_closed`, `shadow/test_constructs`, `transport/test_scripts`, `test_feeds_and_tasks` | The scripts take no stall for a wait. Two servers hold answers until the requests overlap. | The same assertions. **These would no longer notice if the runtime saw a wait where there was none.** |
+| `client/test_cancelled_output` | A race on a cluster, which was allowed to fail, became tests with mocks and one of a runner. | Stricter, but **it no longer cancels a real run that is logging.** The reviewer cancelled and resumed 35, and no line was lost or repeated. |
+| `protocol/test_gateways`, three gateways | The first calls are held until the quota is full. | The same peak and no refusal. It no longer asks how soon the quota fills. |
+| `script/test_slot_waits`, two deadlines | Their loops poll with reads. | As strict. The newer one still fails without its fix. |
+| `script/test_beside_commands`, psutil | An expected failure now demands a park, and the right answer after it. | A narrower promise, which the manual states. |
+| `script/test_descriptors_still_open` | It became `test_behind_file_objects`. | Stricter. All its bugs still have cases. |
+| `session/test_queueing` | The script has earned its guesses. | As strict. Waste is not its subject. |
+| `cluster/test_budget_waits`, `test_charged_once`, `transport/test_plain`, `conftest` | More waits, a longer timeout for large downloads, and frozen objects. | The same assertions. |
+| `chaos/load.py` | It settles a doubt as not done. | Sound. `--done` had acted so, and is now refused. |
