@@ -117,7 +117,7 @@ Of 432 tests on the virtual clock, 427 kept the same schedule in three runs. The
 ## Tests with real processes
 
 About 1,300 tests ran with single processes paused for 20 to 300 ms, and about 1,400 with single threads delayed around their sends, wake-ups and forks.
-The delays came from a preloaded library. That alone fails the tests of adopted work and of retried refusals, so those were left to the pauses.
+The delays came from a preloaded library. With no delay, that library alone fails tests of retried refusals and seven that count lookups. Tests of adopted work fail under it too. None of these counts as tried.
 
 | Test | Cause | Change |
 |---|---|---|
