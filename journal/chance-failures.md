@@ -66,11 +66,14 @@ be writing there.
 | A retry after a stall parked twice, in 1 of 4 runs that shared two cores | By reading: the main thread withdrew a doubt that a worker was still saving, and so had no number for. | It waits for the number. |
 | A closed function sent its request twice, once | By reading: the script began it while the agent's offer was on its way. | A slow function that connects asks first. At first that missed one which is first called after the shadow has started, or inside another tool: `tests/early/test_late_offers.py` repeated both every time. The race is left for a function whose last call took under 10 ms, and for one under its caller's slot. Both are marked as safe to repeat. |
 
-## A server's refusals outlived their test
+## A stall before the first call
 
-A test in `faults/test_refused.py` once saw no guess for 60 s, and in none of 432 runs of that group alone. Its cluster and its simulator were shared with earlier
-tests, and a gateway holds guesses back after a refusal, for longer where calls have been long. After one call that was held for 30 s and a refusal, the next tests'
-guesses came up to 16 s late. That is the likely cause, though the full 60 s was not repeated. Each of these tests now has a simulator of its own. No limit or assertion changed.
+Tests in `faults/test_refused.py` twice saw no guess for 60 s on a cluster. The first time, this was put down to a gateway's memory of earlier refusals, and each test got a simulator
+of its own. That was not the cause. On overloaded cores it then showed in about 1 run of 100, and a dump of the runner gave the reason: the script was taken to have waited before its first call.
+So that lookup counted as a poll, and no later one could start until it was answered, while the test held the answer until they had.
+
+The runtime cannot tell a stall from a wait in C code, so it is right to hold them. These scripts now have `NO_STALLS`. No limit or assertion changed.
+To find the siblings, a copy of the runtime added 60 ms of blocked time to its first measurement, and the tests were run on that.
 
 ## A check that asked more of budgets than they promise
 

@@ -2,6 +2,7 @@
 
 import pytest
 from support.clusters import primary
+from support.scripts import NO_STALLS
 from support.waiting import wait_until
 
 from lookahead.core import config
@@ -28,7 +29,7 @@ def sim(start_sim):
 def test_it_parks_and_is_sent_again_once_settled(place):
     place.steps("hold", match="query 0")
     place.steps({"status": 429}, match="pay")
-    place.start(SOURCE)
+    place.start(NO_STALLS + SOURCE)
     place.await_call("query 3")
     place.scripts.sim.release()
     assert place.finish(PARKED) == "" and "early calls may have used up its limit" in place.stderr
@@ -108,7 +109,7 @@ database.execute("create table results (status)")
 def start_refused(place, line, times=1):
     place.steps("hold", match="query 0")
     place.steps(*[{"status": 429}] * times, match="pay")
-    place.start(AFTER_GUESSES % (DATABASE * ("store" in line), line))
+    place.start(NO_STALLS + AFTER_GUESSES % (DATABASE * ("store" in line), line))
     place.await_call("query 3")
     place.scripts.sim.release()
 
