@@ -6,6 +6,7 @@ import pickle
 import psycopg
 import pytest
 from support.mock_provider import SSE, MockProvider, events
+from support.scripts import NO_STALLS
 
 from lookahead.chaos import database
 from lookahead.core.messages import Request
@@ -116,6 +117,7 @@ def test_a_quota_that_hangs_up_on_guesses_gets_none_that_would_be_stored(provide
 def test_a_prefetch_tool_leaves_nothing_stored_either(provider, path, body):
     provider.awaits = lambda: "last" in provider.prompts()
     outcome = provider.run(f"""
+        {NO_STALLS}
         @tool(prefetch=True)
         def respond(body):
             return post({path!r}, body)
