@@ -134,3 +134,9 @@ A generated script that was moved parked twice in about 100 runs with delayed th
 have slept for 3 ms. If one sleeps amid a write by C code, its file differs from the checkpoint, and that doubt outlasts the file's renaming. A trace of a third park showed this.
 That one came in 30 runs with sleeps in C code on replay. None came in 30 in which those threads computed instead, as a thread that waits for a core seems to, or in 40 with sleeps only in the first attempt.
 So a busy machine alone should seldom cause it. The park is on the safe side, and is not fixed. Two scripts that were written to show it every time did not.
+
+## Short timeouts in the tests of sessions
+
+The stand-in script gave its timeouts of 0.1 and 0.2 s to the connection as well. If the test's process stalled while it connected, the call never reached the simulator,
+and four tests failed. The timeout now applies only to the read. One of them also slept 0.5 s for the timeout, which a stalled gateway rightly puts off, so it now waits for
+the timeout itself. Another had 1 s in which to release a call before its drain ended, and now has 10 s. No assertion changed.

@@ -64,7 +64,7 @@ async def test_a_guess_that_outlasts_the_timeout_is_not_a_result(attempt, start_
     script.guess("a", timeout=0.2)
     await until(sim.log)
     flight = min(script.session.flights, key=lambda flight: flight.started or math.inf)
-    await asyncio.sleep(0.5)  # At least its timeout.
+    await until(lambda: flight._overdue)  # A gateway that has stalled gives the answer more time.
     sim.release()
     await until(lambda: flight.ended)
     assert (await script.get("a", timeout=0.2))[0].failure.kind == "read_timeout"
@@ -166,7 +166,7 @@ async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, s
     hub = new_hub(Limit(1, cancellable=cancellable))
     hub.longest_call = 2  # A dead script's own call keeps its slot for so long.
     first, second = await attempt(hub, sim.url, "first"), await attempt(hub, sim.url, "second")
-    first.need("a", own=end.startswith("own"), timeout=0.1 if end == "timeout" else None)
+    first.need("a", own=end.startswith("own"), timeout=1 if end == "timeout" else None)  # Drained for ten times that.
     await (first.hears(Granted) if end.startswith("own") else until(sim.log))
     second.need("b")
     if end in ("leave", "own"):

@@ -69,7 +69,7 @@ class Attempt:
         body = {"channel": "c", "text": key} if effect else {"messages": messages, "temperature": 1, "stream": stream}
         url = self.url + ("/tools/notify" if effect else "/v1/chat/completions")
         headers = (("Authorization", f"Bearer {self.run}"), ("Content-Type", "application/json"))
-        return Request("POST", url, headers, json.dumps(body).encode(), timeout, timeout)
+        return Request("POST", url, headers, json.dumps(body).encode(), read_timeout=timeout)
 
     def guess(self, *keys, odds=1.0, **options):
         call = Call("ask", "model", "script.py:1")
