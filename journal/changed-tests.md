@@ -331,3 +331,5 @@ A model that wrote none of the changes read the edits to existing tests from the
 | `session/test_queueing` | The script has earned its guesses. | As strict. Waste is not its subject. |
 | `cluster/test_budget_waits`, `test_charged_once`, `transport/test_plain`, `conftest` | More waits, a longer timeout for large downloads, and frozen objects. | The same assertions. |
 | `chaos/load.py` | It settles a doubt as not done. | Sound. `--done` had acted so, and is now refused. |
+| `faults/test_refused`, `early/test_no_traces` | More scripts take no stall for a wait, so that their guesses start. | The same faults and assertions. It only ensures their premise. |
+| `session/test_guesses`, `support/attempts` | Connecting has no timeout. One test waits for its timeout in place of a sleep, and another's is 1 s for 0.1 s. | The same assertions, which are about reads. |
