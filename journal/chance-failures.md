@@ -73,7 +73,7 @@ of its own. That was not the cause. On overloaded cores it then showed in about 
 So that lookup counted as a poll, and no later one could start until it was answered, while the test held the answer until they had.
 
 The runtime cannot tell a stall from a wait in C code, so it is right to hold them. These scripts now have `NO_STALLS`. No limit or assertion changed.
-With 60 ms of blocked time added to the runtime's first measurement, and the snapshot put off until the first call, the old test failed locally and on a cluster, and the new one passed.
+With 60 ms of blocked time added to the runtime's first measurement, and the snapshot put off until the first call, the old test failed locally and on a cluster, and the new one passed. It also passed 808 runs in the loop that had shown the failure.
 The added time alone, in the tests of scripts, shadows and transports, failed 13 others. None of them has failed so unprompted. One got `NO_STALLS`, and the rest are unchanged.
 
 ## A check that asked more of budgets than they promise
