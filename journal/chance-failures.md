@@ -116,7 +116,7 @@ has made an HTTP client or a socket, one switch of context between two calls cou
 A preloaded library that fakes such switches failed five of 856 tests. Their scripts now have `NO_STALLS` from `tests/support/scripts.py`, and their counts are unchanged.
 Two tests of overlap also gave the shadow only 3 or 4 s. Their server now holds its answers until the requests overlap.
 
-Of 432 tests on the virtual clock, 427 kept the same schedule in three runs. The other five vary, probably with the order of the gateway's sets.
+Of 432 tests on the virtual clock, eleven did not keep the same schedule from run to run. They vary, probably with the order of the gateway's sets.
 
 ## Tests with real processes
 

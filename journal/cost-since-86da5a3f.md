@@ -5,7 +5,7 @@ These are local runs. The cluster was not timed this way.
 
 | Scripts | New code | Old | New |
 |---|---|---|---|
-| The twelve workloads, `--jobs 12` | 8e92dee9 | 4.75x, 5.29x, 5.34x | 4.99x, 5.13x, 5.19x |
+| The twelve workloads, `--jobs 12` | 5009c3f4 | 4.80x, 5.17x, 5.24x | 4.95x, 5.26x, 5.23x |
 | `benchmarks/fresh/batch11`, `--jobs 14 --scale 0.1` | 8e92dee9 | 4.48x, 4.56x, 4.41x | 4.39x, 4.53x, 4.40x |
 | A loop with an unmarked command, from `benchmarks/side_effects`, `--jobs 2 --work 0 --scale 0.1` | 6acdadd8 | 3.52x, 5.27x, 5.29x | **0.91x, 0.96x, 0.96x** |
 | The same loop with `writes=` | 6acdadd8 | 3.53x, 5.32x, 5.31x | 3.56x, 5.31x, 4.92x |
@@ -37,7 +37,8 @@ The trail and the protocol went from version 4 to 5, and the store gained migrat
 
 ## Parks
 
-Of the 200 scripts in `benchmarks/resume`, the same 42 park locally at 86da5a3f and at 015ff5a3, and none is wrong (`check.py --only local`). At the latter, one Ctrl-C did not reach its script.
+Of the 200 scripts in `benchmarks/resume`, the same 42 park locally at 86da5a3f and at 5009c3f4 (`check.py --only local`). At the latter, on busy cores, one Ctrl-C did not reach its script,
+and `sqlite_other_writer` was called wrong. Its plain runs had missed an insert that the check has to make within their 2 s sleep, and the resume had it. It was right in four more runs.
 
 The reasons below are from an earlier count, with seven scripts lacking their libraries, and before the last fixes to files, retries, threads and feeds. The cluster was not counted again.
 

@@ -365,3 +365,25 @@ One ended with 42 runs still behind its limit of 300 requests a minute. These ca
 | After `cancel` and `resume`, one write to standard error is in the logs twice: in 5 of 72 runs that log every 3 ms. It is written before its count is noted. | Open. Shown at `af135bce`, and not among the known issues. |
 
 Not checked: expiry, weights and priorities, budgets in money, an existing PostgreSQL, clocks that differ, lost unsynced writes, and several machines.
+
+## At `4656f88f`
+
+A model that had written none of the code ran the recorded load again, on five cores of an overloaded machine. Nodes and zones were killed, paused, cut off, drained, and given old or empty disks.
+The checker caught all 23 errors planted in the first record. Neither is in this repository.
+
+| Seed | Load | Runs | Faults | Restarted | Results | Side effects | Waits behind guesses (longest) |
+|---|---|---|---|---|---|---|---|
+| 311 | Plain | 254 | 22 | 56 | 5,953 | 703 | 1 (0.15 s) |
+| 312 | A budget, two restores | 222 | 19 | 75 | 5,291 | 615 | 6 (3.02 s) |
+| 313 | A rolling upgrade from `86da5a3f` | 296 | 24 | 79 | 6,149 | 832 | 3 (0.25 s) |
+
+No result was wrong or lost, and no side effect was repeated. No quota or budget was passed, and usage was within 1.1% of the server's count. All 772 runs were unchanged after every replica was lost and restored.
+One live reader got the first try of a cut stream, as documented. Fourteen chains were timed, all within 5%. One report of too many live rows was the checker's mistake: it counted two replaced scripts on a paused runner.
+
+[One bug](bugs/old_gateway_cannot_read_new_retry.md) is new and open. During the upgrade, a gateway of `86da5a3f` answered four requests for a retry with 400 and a `TypeError`, since it cannot read the heading of a retry that a new gateway has made.
+A later repeat gave that same retry.
+
+Five earlier campaigns from `f244626c` on had 1,277 runs. They too had waits behind guesses, and rows that were settled one by one after a restore passed `--max-live`.
+Probes of the operator's commands found eight bugs, and two more in their fixes. Nine are fixed, and [one is open](bugs/restore_forgets_live_script.md).
+
+Not checked: expiry, weights and priorities, budgets in money, an existing PostgreSQL, clocks that differ, lost unsynced writes, and several machines.
