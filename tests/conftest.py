@@ -11,10 +11,11 @@ pytest.register_assert_rewrite("support")
 
 from support.clusters import running_cluster  # noqa: E402
 from support.scripts import Scripts  # noqa: E402
-from support.tiers import TIERS, tier_of  # noqa: E402
 
 from lookahead.sim.process import Simulator  # noqa: E402
 from lookahead.sim.settings import REAL_LATENCY  # noqa: E402
+
+pytest_plugins = ["support.tiers"]
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
@@ -26,17 +27,6 @@ if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
     signal.signal(signal.SIGHUP, lambda *_: None)
 
 QUICK = dict.fromkeys(REAL_LATENCY, 0.05) | {"ask": 0.2}
-
-
-def pytest_configure(config):
-    for tier, meaning in TIERS.items():
-        config.addinivalue_line("markers", f"{tier}: {meaning}")
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    for item in items:
-        item.add_marker(tier_of(item))
 
 
 def pytest_collection_finish():

@@ -8,6 +8,8 @@ from lookahead.agent.budget import FREE, Budget, price_at
 from lookahead.agent.guesses import Guesses
 from lookahead.core.messages import Call, Head, Part, Request
 
+pytestmark = pytest.mark.quick
+
 MODEL = Call("ask", "model", "script.py:1")
 CALL_SECONDS, SNAPSHOT_CPU = 2.0, 0.15
 

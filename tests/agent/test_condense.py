@@ -12,6 +12,8 @@ from lookahead.agent.condense import condensed
 from lookahead.agent.knowledge import Knowledge
 from lookahead.core.messages import Failure, Head, Part
 
+pytestmark = pytest.mark.quick
+
 PIECES = ["plain", ' "text": "quoted" ', "back\\", "\n\ndata: x", "é", "😀", *map(str, range(30))]
 SSE, LINES, FRAMES = "text/event-stream; charset=utf-8", "application/x-ndjson", "application/vnd.amazon.eventstream"
 EVENTS = {  # With T for a piece of text, and N for a number that differs from event to event.

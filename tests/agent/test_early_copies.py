@@ -6,6 +6,8 @@ from lookahead.agent.knowledge import Knowledge
 from lookahead.core.messages import Part
 from lookahead.shadow.processes.protocol import Facts, Findings
 
+pytestmark = pytest.mark.quick
+
 COPY, READ = "page.0.0.early", "page.1jl.0.0"
 
 

@@ -17,6 +17,8 @@ from lookahead.shadow.lanes.loops import Stacks
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Asked
 from lookahead.shadow.processes.protocol import ENDED_WITH, MADE_UP, UNNAMED, Findings
 
+pytestmark = pytest.mark.quick
+
 CALL = Call("ask", "model", "script.py:1")
 
 

@@ -1,7 +1,11 @@
 """A pass that lags behind its script."""
 
+import pytest
+
 from lookahead.agent.guesses import Guesses
 from lookahead.core.messages import Call, Request
+
+pytestmark = pytest.mark.quick
 
 CALL = Call("search", None, "script.py:1")
 

@@ -2,11 +2,14 @@
 
 from types import SimpleNamespace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from lookahead.agent.pace import Pace, Started
 from lookahead.core.messages import Call
+
+pytestmark = pytest.mark.quick
 
 CALL = Call("search", None, "a.py:1")
 

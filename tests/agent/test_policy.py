@@ -12,6 +12,8 @@ from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.shadow.processes.protocol import Facts, Findings
 
+pytestmark = pytest.mark.quick
+
 MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
 
 

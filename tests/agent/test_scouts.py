@@ -1,11 +1,14 @@
 """Whatever the order of events, an early read is kept only if it began after every earlier answer had been given."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from lookahead.agent.scouts import Scouts
 from lookahead.core.identity import scout_of
 from lookahead.core.messages import Call, Head, Part
+
+pytestmark = pytest.mark.quick
 
 CALL = Call("read", None, "a.py:1")
 KEYS = [f"{name}.1j.0.0" for name in "abcd"]

@@ -11,6 +11,8 @@ from lookahead.agent.lanes.sweep import FIRST_WIDTH, GROWTH, MOST_MEGABYTES, Lim
 from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Asked
 
+pytestmark = pytest.mark.quick
+
 CALL = Call("ask", "model", "script.py:1")
 
 

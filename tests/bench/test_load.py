@@ -9,6 +9,7 @@ from lookahead.bench.figures import of_runs, of_speedups, quantile
 from lookahead.bench.load import Outcome
 
 
+@pytest.mark.quick
 def test_arrivals_are_repeatable_uneven_and_at_the_asked_rate():
     scripts = scripts_in(WORKLOADS)
     hour = arrivals(scripts, 10_000, 3600, seed=1)
@@ -20,11 +21,13 @@ def test_arrivals_are_repeatable_uneven_and_at_the_asked_rate():
     assert [count > 1 for _, count in by_task.most_common(4)] == [True, True, True, False]
 
 
+@pytest.mark.quick
 def test_quantiles():
     assert [quantile(range(1, 201), share) for share in (0.01, 0.5, 0.99)] == [2, 100, 198]
     assert quantile([], 0.5) is None
 
 
+@pytest.mark.quick
 def test_only_right_runs_in_the_window_are_timed():
     runs = [
         Outcome(0, "a", "", "warm-up", wait=15, model_calls=[(0, 12)]),

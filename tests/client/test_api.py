@@ -86,6 +86,7 @@ class Stalled:
         yield await self.run(run)
 
 
+@pytest.mark.quick
 async def test_a_waiting_gateway_pulses_while_it_is_ready_and_a_flood_is_refused(monkeypatch):
     for name, value in {"BURST": 2, "REQUESTS_PER_SECOND": 0, "PULSE_SECONDS": 0.01}.items():
         monkeypatch.setattr(api, name, value)
@@ -135,6 +136,7 @@ class Flaky:
                     connection.sendall(reply[:cut])
 
 
+@pytest.mark.quick
 @settings(max_examples=25)
 @given(st.binary(min_size=40, max_size=80), st.lists(st.integers(0, 200), max_size=5))
 def test_each_byte_arrives_once_wherever_connections_break(text, cuts):
@@ -142,12 +144,14 @@ def test_each_byte_arrives_once_wherever_connections_break(text, cuts):
         assert Flaky(stack, text, cuts).client.wait("r") == (FINISHED, 0, text, b"")
 
 
+@pytest.mark.quick
 def test_a_frozen_gateway_is_left_for_another(monkeypatch):
     monkeypatch.setattr(gateways, "SILENCE_SECONDS", 0.2)
     with ExitStack() as stack:
         assert Flaky(stack, b"all of it", ["freeze"]).client.wait("r").stdout == b"all of it"
 
 
+@pytest.mark.quick
 def test_a_gateway_of_an_older_release_is_left_for_another_unless_all_are_older():
     with ExitStack() as stack:
         assert Flaky(stack, b"all of it", ["older"]).client.wait("r").stdout == b"all of it"
@@ -155,6 +159,7 @@ def test_a_gateway_of_an_older_release_is_left_for_another_unless_all_are_older(
             Flaky(stack, b"", ["older"] * 2).client.wait("r")
 
 
+@pytest.mark.quick
 def test_a_cluster_that_never_answers_is_reported(monkeypatch):
     monkeypatch.setattr(gateways, "DOWN_SECONDS", 0.1)
     with ExitStack() as stack, pytest.raises(Unreachable, match="lookahead cluster up"):

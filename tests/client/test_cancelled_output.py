@@ -8,6 +8,8 @@ from lookahead.core.messages import Output, Trail
 from lookahead.gateway.recorder import Recorder
 from lookahead.runner.backlog import Backlog
 
+pytestmark = pytest.mark.quick
+
 
 def writes(size):
     return [one for n in range(3000) for one in (Output(2, n * size, bytes(size)), Trail(n, (b"count",), False))]

@@ -11,6 +11,8 @@ from lookahead.core import bundle, wire
 from lookahead.core.bundle import BadBundle, Entry
 from lookahead.core.errors import UsageError
 
+pytestmark = pytest.mark.quick
+
 
 def make(root, files):
     for name, text in files.items():

@@ -13,6 +13,8 @@ from lookahead.core.errors import UsageError
 from lookahead.runner import dependencies
 from lookahead.store import sqlite
 
+pytestmark = pytest.mark.quick
+
 
 def old_files(top, *names):
     paths = [Path(top, name) for name in names]

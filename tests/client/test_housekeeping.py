@@ -31,6 +31,7 @@ def states(scripts, *flags):
     return {run["id"]: run["state"] for run in json.loads(scripts.cli("list", "--json", *flags).stdout)}
 
 
+@pytest.mark.processes
 def test_local_runs_that_could_be_resumed_go_only_when_named(scripts):
     script = scripts.write(ENDINGS)
     for name in ("finished", "interrupted", "killed"):
@@ -48,6 +49,7 @@ def test_local_runs_that_could_be_resumed_go_only_when_named(scripts):
     assert states(scripts) == {}
 
 
+@pytest.mark.processes
 def test_a_run_that_ctrl_c_or_a_limit_ended_does_not_expire(scripts, monkeypatch):
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
     script = scripts.write(ENDINGS)
@@ -103,6 +105,7 @@ def test_a_cluster_deletes_and_prunes_and_the_id_is_free_again(start_cluster, sc
     assert client.run(scripts.write("print('anew')", "other.py"), run_id="slow").stdout == b"anew\n"
 
 
+@pytest.mark.processes
 def test_a_nodes_log_is_rotated_while_it_writes(tmp_path):
     log = tmp_path / "node.log"
     node = f"""

@@ -8,6 +8,8 @@ import pytest
 
 from lookahead.client.folder import pack
 
+pytestmark = pytest.mark.processes
+
 NAMES = ["a", "b", "ab", "a.txt", "b.pem", ".x", "a b", "c ", "é", "[a]", "#a", "!b", "A", "1", "-", "]"]
 PARTS = [*NAMES, *["*", "**"] * 4, "*.txt", "*.pem", "a*", "?", "??", "[ab]", "[!a]*", "[a-c]*", "[]-]", "[^.]*", "[a"]
 PARTS += [r"\#a", r"\!b", r"c\ ", r"\[a]", "[[:upper:][:digit:]]", "[[:nope:]]", "[b-a]", "**b", "a\\", "***"]

@@ -154,6 +154,7 @@ def test_files_arrive_whole_though_a_node_dies_while_they_are_saved(start_cluste
     assert (tmp_path / "got/noise").read_bytes() == random.Random(1).randbytes(5_000_000)
 
 
+@pytest.mark.processes
 def test_a_text_file_that_is_named_like_a_log_stays(tmp_path):
     (tmp_path / "trades-journal").write_text("bought 3")
     fetch([File("trades", KEPT, 1, 0o600)], iter([zlib.compress(b"x")]), str(tmp_path), force=False)

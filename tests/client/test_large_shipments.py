@@ -52,6 +52,7 @@ def test_it_arrives_whole_and_only_changed_parts_are_sent_again(cluster, script)
         assert store.execute(count).fetchall() == [(0,)]
 
 
+@pytest.mark.processes
 def test_a_file_that_changes_before_its_upload_is_refused(script):
     shipment = pack(script)
     os.truncate(script.parent / "data/medium", 1)
@@ -59,6 +60,7 @@ def test_a_file_that_changes_before_its_upload_is_refused(script):
         shipment.upload(lambda *_: shipment.bulk.hashes)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("path", [b"link", b"../outside", b"folder"])
 def test_a_part_writes_only_to_its_bundles_files(tmp_path, path):
     part = bundle.serialise_part([(path, b"text")], b"")
@@ -68,6 +70,7 @@ def test_a_part_writes_only_to_its_bundles_files(tmp_path, path):
     assert not (tmp_path / "outside").exists()
 
 
+@pytest.mark.processes
 async def test_unpacking_can_be_cancelled_while_a_part_does_not_come():
     asked = asyncio.Event()
 

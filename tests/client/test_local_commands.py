@@ -11,6 +11,8 @@ from lookahead import Client
 from lookahead.client import Conflict
 from lookahead.script.children.leftovers import birth
 
+pytestmark = pytest.mark.processes
+
 COMMAND = "sh -c 'echo $$ > pid; while [ ! -e end ]; do sleep 0.05; done'"
 
 

@@ -15,6 +15,8 @@ from lookahead.client import Conflict
 from lookahead.core.settings import run_folder
 from lookahead.record import bequest
 
+pytestmark = pytest.mark.processes
+
 KILLED_IN_A_COMMAND = """
 import os, time
 os.system("test -e began || { touch began; kill -9 $PPID; }")

@@ -160,6 +160,7 @@ def test_a_console_script_of_a_dependency_is_taken_from_this_machine(write, subm
     assert submit(".venv/bin/hi").stdout == "a tool\n"
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("source", "args", "script", "project"),
     [
@@ -182,6 +183,7 @@ def test_the_project_is_shipped_if_the_script_needs_more_than_its_folder(write, 
     assert folder.pack("jobs/run.py", use_project=True).script == "jobs/run.py"
 
 
+@pytest.mark.processes
 def test_a_project_that_is_too_large_gives_way_to_the_scripts_folder(write, monkeypatch):
     write(planner())
     monkeypatch.setattr(folder, "MAX_FILES", 5)
@@ -192,6 +194,7 @@ def test_a_project_that_is_too_large_gives_way_to_the_scripts_folder(write, monk
         folder.pack("plan")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(("words", "message"), [(["plam"], "is not a file"), (["-m"], "name of a module")])
 def test_a_command_that_is_not_there_is_refused(write, words, message):
     write(planner())
@@ -234,6 +237,7 @@ def test_a_packages_pth_file_is_read_by_the_script_and_its_children(write, submi
     assert outcome.stdout == "found\nfound\n", outcome.stderr
 
 
+@pytest.mark.processes
 def test_a_lock_that_runners_cannot_read_is_refused(write):
     write(planner() | {"poetry.lock": ""})
     with pytest.raises(UsageError, match=r"cannot read .*poetry\.lock"):
@@ -242,6 +246,7 @@ def test_a_lock_that_runners_cannot_read_is_refused(write):
     assert folder.pack("plan").project == "."
 
 
+@pytest.mark.processes
 def test_the_projects_data_is_shipped_though_the_script_also_names_a_file_beside_it(write, monkeypatch):
     write(planner() | {"scripts/mail.py": "open('data/city.txt'), 'letter.txt'", "scripts/letter.txt": ""})
     assert b"data/city.txt" in [entry.path for entry in folder.pack("scripts/mail.py").entries]
@@ -249,6 +254,7 @@ def test_the_projects_data_is_shipped_though_the_script_also_names_a_file_beside
     assert folder.pack("mail.py").script == "mail.py"
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("text", "is_whole"),
     [
@@ -266,6 +272,7 @@ def test_data_that_is_named_by_a_pattern_from_above_or_as_a_namesake_is_shipped(
     assert folder.pack("scripts/a.py").script == ("scripts/a.py" if is_whole else "a.py")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("text", ["*.md", "%s.md", "../data/a.txt"])
 def test_from_its_own_folder_a_script_starts_there_whatever_its_patterns_match_at_the_top(write, monkeypatch, text):
     write({"pyproject.toml": PYPROJECT.format(""), "README.md": "", "data/a.txt": "", "scripts/a.py": repr(text)})
@@ -273,12 +280,14 @@ def test_from_its_own_folder_a_script_starts_there_whatever_its_patterns_match_a
     assert folder.pack("a.py").script == "a.py"
 
 
+@pytest.mark.processes
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only running the script would find that path")
 def test_data_that_a_script_only_finds_by_walking_is_shipped(write):
     write({"pyproject.toml": PYPROJECT.format(""), "data/a.txt": "", "scripts/a.py": "import os\nlist(os.walk('.'))"})
     assert folder.pack("scripts/a.py").script == "scripts/a.py"
 
 
+@pytest.mark.processes
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run can start only at the top of what is shipped")
 @pytest.mark.parametrize("source", ["'../data/*.txt'", "'own.json', TOP / 'data'"])
 def test_from_its_own_folder_a_script_gets_the_data_that_it_names_above_it(write, monkeypatch, source):
@@ -296,6 +305,7 @@ def test_the_files_that_rows_name_are_shipped_with_a_batch_and_with_its_retry(wr
     assert client.wait_batch("named").has_succeeded
 
 
+@pytest.mark.processes
 def test_what_git_tracks_is_shipped_whatever_it_ignores(write):
     names = "kept.csv", "lists/kept.txt", "lists/other.txt", "other.csv", "unwanted.csv"
     write(dict.fromkeys((*names, "a.py"), "") | {".gitignore": "*.csv\nlists/", ".lookaheadignore": "unwanted.csv"})

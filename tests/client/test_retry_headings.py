@@ -6,6 +6,8 @@ import pytest
 
 from lookahead.record import spool, trail
 
+pytestmark = pytest.mark.processes
+
 Released = namedtuple("Released", "earlier request may_repeat has_threads keys written edited removed filled")
 
 

@@ -7,6 +7,8 @@ from lookahead.core.errors import UsageError
 from lookahead.store.base import Ending, Run
 from lookahead.store.endings import error_of
 
+pytestmark = pytest.mark.quick
+
 
 def filled(tmp_path, name, data, *args):
     (path := tmp_path / name).write_bytes(data if isinstance(data, bytes) else data.encode())

@@ -8,6 +8,8 @@ from lookahead.core.config import ObjectStore
 from lookahead.store.bucket import Bucket
 from lookahead.store.objects import Unavailable
 
+pytestmark = pytest.mark.quick
+
 NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>"
 
 

@@ -11,6 +11,8 @@ from lookahead.cluster import layout, programs
 from lookahead.core.config import Quota, load
 from lookahead.core.errors import UsageError
 
+pytestmark = pytest.mark.processes
+
 
 @pytest.fixture
 def path(tmp_path):

@@ -2,8 +2,12 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from lookahead.cluster import layout
 from lookahead.cluster.postgres import Postgres
+
+pytestmark = pytest.mark.quick
 
 
 async def test_a_settled_replica_gives_the_position_at_which_its_replay_ended(tmp_path):

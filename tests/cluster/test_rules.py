@@ -8,6 +8,8 @@ import pytest
 from lookahead.cluster import rules
 from lookahead.cluster.rules import Position, Replica
 
+pytestmark = pytest.mark.quick
+
 
 class Model:
     """A log is a list of (timeline, number). At most one replica at a time has forgotten anything."""

@@ -126,6 +126,7 @@ def everything(world):
     return sorted(runs), batches, world.owner.client.keys()
 
 
+@pytest.mark.quick
 def test_all_that_is_open_to_teams_is_in_the_tables():
     assert READS.keys() | OTHERS.keys() == access.FOR_TEAMS
 

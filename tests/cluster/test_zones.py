@@ -11,6 +11,8 @@ from lookahead.cluster.zones import weak_spots
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 
+pytestmark = pytest.mark.processes
+
 CHOOSES_AMONG = """
 import sys
 from lookahead.cluster import ports

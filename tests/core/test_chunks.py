@@ -9,6 +9,8 @@ from lookahead.core.packs import MOST_IN_FLIGHT, SavePack, reply
 from lookahead.workspace import chunks
 from lookahead.workspace.chunks import Chunks
 
+pytestmark = pytest.mark.quick
+
 
 class Runner:
     """Answers only while the script waits, and the latest request first."""

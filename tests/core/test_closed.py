@@ -37,6 +37,7 @@ def made(source):
     return Tool(namespace["f"], True, None, None, None), namespace
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     "source",
     [
@@ -51,6 +52,7 @@ def test_closed(source, monkeypatch):
     assert closed.digest_of(made(source)[0], ([1],), {})
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     "source",
     [
@@ -77,6 +79,7 @@ def test_not_closed(source):
     assert closed.digest_of(made(source)[0], ([1],), {}) is None
 
 
+@pytest.mark.quick
 def test_identity_covers_types_and_the_globals_that_are_read():
     tool, namespace = made("def f(x): return g(x)\ndef g(x): return x, LIMIT, g.scale\ng.scale = 1")
     digests = [closed.digest_of(tool, (value,), {}) for value in (1, 1.0, True, "1", b"1", [1], (1,), {1: 1})]

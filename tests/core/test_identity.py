@@ -8,6 +8,8 @@ from lookahead.core import wire
 from lookahead.core.identity import OUTSIDE, Ledger, digest, fences_of, url_resource
 from lookahead.core.messages import Call, Need, Request
 
+pytestmark = pytest.mark.quick
+
 resources = st.lists(st.sampled_from(["a", "b", "ab"]), max_size=3).map("/".join)
 events = st.lists(
     st.tuples(st.just("write"), resources)

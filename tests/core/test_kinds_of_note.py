@@ -7,6 +7,8 @@ from lookahead.record import events, facts, notes, older, trail
 from lookahead.record.kinds import Kinds
 from lookahead.record.past import Past
 
+pytestmark = pytest.mark.quick
+
 NOTES = """
 0=ATTEMPT 1=SEEN 2=BEGUN 3=MADE 4=CLOSED 5=MARK 6=STEP 7=KEPT 8=CHUNK 9=WINDOW 10=DISK 11=SNAPSHOT 12=SCAFFOLD
 13=MARKER 14=UNWINDING 15=UNDO 16=STOPPED 17=ROWS 18=ENDED 19=BACKUP 20=LEFT 21=PROCESS 22=FINISHED 23=RESUMED

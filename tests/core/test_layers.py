@@ -4,7 +4,11 @@ import ast
 import graphlib
 from pathlib import Path
 
+import pytest
+
 import lookahead
+
+pytestmark = pytest.mark.quick
 
 LAYERS = [
     "process",

@@ -11,6 +11,8 @@ import pytest
 from lookahead.workspace import listing
 from lookahead.workspace.listing import Listing
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.fixture
 def watched(tmp_path, monkeypatch):

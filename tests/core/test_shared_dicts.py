@@ -5,8 +5,12 @@ import re
 from itertools import count
 from pathlib import Path
 
+import pytest
+
 import lookahead
 from lookahead.script.calls import idle_slots
+
+pytestmark = pytest.mark.quick
 
 
 def test_a_request_can_look_at_the_open_responses_while_another_begins(monkeypatch):

@@ -13,6 +13,8 @@ from lookahead.dialects.hints import Budget, hints_of
 from lookahead.dialects.reader import Reader, Trouble
 from lookahead.dialects.size import size_of
 
+pytestmark = pytest.mark.quick
+
 CHAT, RESPONSES, MESSAGES = "/v1/chat/completions", "/openai/v1/responses", "/v1/messages?beta=true"
 GEMINI, INTERACT = "/v1beta/models/m:streamGenerateContent?alt=sse", "/v1beta/interactions"
 CONVERSE, INVOKE, OLLAMA, PROXY = "/model/m/converse", "/model/m/invoke", "/api/chat", "/anything"

@@ -35,6 +35,7 @@ def test_calls_keep_the_pace_that_the_script_sets(model, monkeypatch, sleeper):
     assert times[-1] - times[9] >= 8 * PAUSE  # The first nine are plain Python's.
 
 
+@pytest.mark.quick
 def test_lanes_start_no_lookup_that_may_be_a_poll():
     guesses, ledger = Guesses(lambda _: None), Ledger()
 

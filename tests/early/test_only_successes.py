@@ -28,6 +28,7 @@ def response(status, reason=None):
     return {"status": status, "incomplete_details": reason and {"reason": reason}, "output": [{"status": "completed"}]}
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("path", "kind", "body", "is_success"),
     [

@@ -49,6 +49,7 @@ ask("last")
     assert again.stdout == "done\n", again.stderr
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("early", "first_status", "is_poll"),
     [

@@ -65,6 +65,7 @@ def chaos(scripts, tmp_path):
     return run
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     "options",
     [
@@ -78,6 +79,7 @@ def test_the_promises_hold(chaos, options):
     assert chaos(options) == []
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(chaos, tmp_path, bug):
     name, text, replacement, options, promise = BUGS[bug]
@@ -104,6 +106,7 @@ def test_load_under_faults_from_outside_is_recorded_and_checked_apart(scripts, s
     assert verdict.code == 0, verdict.stdout
 
 
+@pytest.mark.processes
 def test_a_misspelt_fault_is_named(scripts):
     outcome = scripts.cli("chaos", "--fault", "kil:runner")
     assert outcome.code == 2 and "'kil:runner'" in outcome.stderr and "chaos faults" in outcome.stderr

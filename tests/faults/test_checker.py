@@ -15,6 +15,8 @@ from lookahead.chaos.load import WORKLOAD, witness_env
 from lookahead.chaos.record import Answer, Fault, Record, Run, Served
 from lookahead.core.errors import PARKED
 
+pytestmark = pytest.mark.processes
+
 SCRIPT = "errand.py"
 
 

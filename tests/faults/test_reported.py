@@ -325,6 +325,7 @@ def test_a_result_past_the_limit_passes_through_once(place, start_sim):
     assert place.scripts.sim.stats()["calls"] == 1
 
 
+@pytest.mark.processes
 def test_short_answers_do_not_wait_for_tokens_that_they_never_used(scripts, start_sim):
     """Each call is estimated at about 300 tokens, and uses under 60."""
     scripts.sim = start_sim(tokens_per_minute=3000, latency={"ask": 0.01})

@@ -10,6 +10,8 @@ from lookahead.core.channel import GREETING, Channel, Refused, _warn_once, conne
 from lookahead.core.config import Config, Node
 from lookahead.core.nodes import Bundle, Fetch
 
+pytestmark = pytest.mark.quick
+
 SECRET = "the cluster's secret"
 
 

@@ -5,6 +5,8 @@ import pytest
 from lookahead.core.messages import Call, Exit, Guess, Need, Park, Plan, Request, Trail
 from lookahead.gateway.forms import is_well_formed
 
+pytestmark = pytest.mark.quick
+
 CALL, REQUEST = Call("tool", None, "script.py:1"), Request("GET", "http://127.0.0.1/", (("Name", "value"),), b"", 5)
 GUESS = Guess("key", CALL, REQUEST, 0.5)
 

@@ -15,6 +15,8 @@ from lookahead.gateway.ownership import Reclaim, Watch
 from lookahead.gateway.shares import Pool
 from lookahead.store.members import Member, Report
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize("seed", range(10))
 def test_the_stored_ledger_covers_every_call_in_flight(seed):

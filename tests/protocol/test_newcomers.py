@@ -7,6 +7,8 @@ from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Preempt, Quota, Seated, Start
 from lookahead.store.members import Member, Report
 
+pytestmark = pytest.mark.quick
+
 POOL = "slots:model"
 TICK = 0.05
 

@@ -8,8 +8,12 @@ import json
 import re
 from pathlib import Path
 
+import pytest
+
 import lookahead
 from lookahead.core import wire
+
+pytestmark = pytest.mark.quick
 
 PINNED = Path(__file__).with_name("records.json")
 BETWEEN_NODES = ("core.", "store.")  # The others stay within one runner, and are never stored.

@@ -18,6 +18,8 @@ from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Preempt, Quota, Start
 from lookahead.store.members import Member, Report, Want
 
+pytestmark = pytest.mark.quick
+
 STEP = 0.1
 LONGEST_CALL = 20.0
 POOL = "slots:model"

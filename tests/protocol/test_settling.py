@@ -12,6 +12,8 @@ from lookahead.gateway.outcomes import Outcomes
 from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.record import Place, place_row
 
+pytestmark = pytest.mark.quick
+
 
 async def settle_as_the_script_ends(was_silent, stays_unheard=False, ending=None, is_latest=False):
     """The runner reports its script's end just after the first look at the record. Returns the writes made."""

@@ -10,6 +10,7 @@ from lookahead.core.messages import Output
 from lookahead.gateway.strain import ALWAYS, Strain
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("runs", "late", "busy", "expected"),
     [
@@ -28,6 +29,7 @@ def test_room_follows_the_time_to_spare(runs, late, busy, expected):
     assert strain.room(runs, 1000) == expected
 
 
+@pytest.mark.quick
 def test_a_full_gateway_replaces_no_run_until_it_has_time_again():
     strain = Strain()
     strain.observe([0, 0.5, 0], 1.0, 400)
@@ -41,6 +43,7 @@ def test_a_full_gateway_replaces_no_run_until_it_has_time_again():
     assert rooms == [0, 0, 0, 0, 1]  # Nor does a short lull.
 
 
+@pytest.mark.quick
 async def test_a_thread_that_is_held_up_is_seen_to_be_late():
     seen, strain = [], Strain()
     strain.observe = lambda *observed: seen.append(observed)

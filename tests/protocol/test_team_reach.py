@@ -30,6 +30,7 @@ async def test_a_teams_run_reaches_the_gateways_loopback_only_from_that_machine(
     assert len(sim.log()) == (1 if is_elsewhere else 3)
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize("is_local", [True, False])
 async def test_so_does_a_callback_only_if_the_gateway_serves_no_other_machine(is_local):
     heard, secret = set(), base64.b64encode(bytes(32)).decode()

@@ -17,6 +17,8 @@ from lookahead.gateway.warrants import Warrants
 from lookahead.runner.roster import Tickets
 from lookahead.store.record import Place
 
+pytestmark = pytest.mark.quick
+
 
 def gateway(secret="the secret"):
     return Warrants(Config("", secret, (), {}), Fleet(print), None, None, None)

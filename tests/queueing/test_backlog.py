@@ -10,6 +10,8 @@ from support.waiting import wait_until
 
 from lookahead import Client
 
+pytestmark = pytest.mark.clusters
+
 HOLDS_A_SLOT = """
 import os, sys, time
 from lookahead import tool

@@ -9,6 +9,8 @@ from lookahead.gateway.admission import Crowd, Room
 from lookahead.gateway.places import Places
 from lookahead.store.turns import Line, Turns, place
 
+pytestmark = pytest.mark.quick
+
 
 def line(team, queued, running=0, priority=0, returning=0, submitter="root"):
     return Line(priority, submitter, f"team:{team}/script.py", queued, returning, running, 0.0, team)

@@ -2,11 +2,14 @@
 
 from collections import Counter
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from lookahead.gateway.admission import Crowd, Room
 from lookahead.store.turns import Line, Turns, place
+
+pytestmark = pytest.mark.quick
 
 
 def by_name(dealt):

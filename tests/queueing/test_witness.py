@@ -11,6 +11,8 @@ from lookahead.gateway.witness import Witness
 from lookahead.record import trail
 from lookahead.store.queue import Crashes
 
+pytestmark = pytest.mark.quick
+
 
 def attempt(crashes, calls, *, waiting=False, printed_ago=None, suspects=1):
     """One that makes so many calls, and then loses its runner."""

@@ -9,6 +9,8 @@ from lookahead.core.errors import UsageError
 from lookahead.core.prices import Prices
 from lookahead.quota.account import GRANT_SECONDS, Account, Amount
 
+pytestmark = pytest.mark.quick
+
 SIZE, MOST = 200_000, 1000
 
 

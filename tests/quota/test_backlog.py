@@ -5,6 +5,8 @@ import pytest
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Quota, Start
 
+pytestmark = pytest.mark.quick
+
 
 def started(quota, now):
     return [todo.holder for todo in quota.step(now) if isinstance(todo, Start)]

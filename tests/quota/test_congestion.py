@@ -8,6 +8,8 @@ import pytest
 from lookahead.dialects.hints import Budget
 from lookahead.quota.congestion import Congestion, Phase, Signal
 
+pytestmark = pytest.mark.quick
+
 
 def fill(congestion, now, most=1000, name="guess"):
     """Send as many guesses as it admits."""

@@ -7,6 +7,8 @@ from lookahead.quota.limit import Limit
 from lookahead.quota.machine import COOLING, Preempt, Quota, Seated, Start
 from lookahead.store.members import Want
 
+pytestmark = pytest.mark.quick
+
 POOL, RUNS = Pool("model", "slots", 40, cancellable=True), [f"run{number}" for number in range(24)]
 
 

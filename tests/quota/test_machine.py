@@ -10,6 +10,8 @@ from lookahead.quota.limit import Limit, limits_of, parse_quotas
 from lookahead.quota.machine import COOLING, GUESS_BURST, GUESSES_A_SECOND, Preempt, Quota, Seated, Start, State
 from lookahead.quota.rates import WINDOW
 
+pytestmark = pytest.mark.quick
+
 
 def started(todo):
     return [item.holder for item in todo if isinstance(item, Start)]

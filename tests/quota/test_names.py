@@ -7,6 +7,8 @@ from lookahead.core.quotas import check_apart, check_cancellable, selector_of
 from lookahead.gateway.scopes import Selectors
 from lookahead.script.options import settings_for
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     "names",

@@ -9,6 +9,8 @@ from support.virtual import run_virtually
 
 from lookahead.quota.limit import Limit
 
+pytestmark = pytest.mark.quick
+
 
 async def surprise(change, effect=False):
     """Teach a gateway that calls are small, and then make them large. Return the refusals, and those seen."""

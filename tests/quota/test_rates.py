@@ -21,6 +21,8 @@ from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.limit import Limit, limits_of, parse_quotas
 from lookahead.quota.machine import Quota, Start
 
+pytestmark = pytest.mark.quick
+
 
 def virtually(test):
     @functools.wraps(test)

@@ -7,6 +7,8 @@ import pytest
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import COOLING, LONGEST_GUESS, Preempt, Quota, Start
 
+pytestmark = pytest.mark.quick
+
 TICK = 0.05
 LONGEST = 30.0
 

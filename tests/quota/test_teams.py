@@ -11,6 +11,8 @@ from lookahead.quota.fairness import FIRST, Owner
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Preempt, Quota, Start
 
+pytestmark = pytest.mark.quick
+
 WEIGHTS = {"wide": 1, "heavy": 3, "small": 2, "idle": 50}
 
 

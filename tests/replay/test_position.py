@@ -10,6 +10,8 @@ from lookahead.record.past import Earlier
 from lookahead.script.replay.position import Position, Scope
 from lookahead.script.threads.strands import Strands
 
+pytestmark = pytest.mark.quick
+
 QUESTIONS = {
     "resumed": lambda position: position.is_resumed,
     "resuming": lambda position: position.is_resuming,

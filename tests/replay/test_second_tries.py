@@ -9,6 +9,8 @@ import pytest
 from lookahead.record import trail
 from lookahead.script.boundary import second_tries, transfers
 
+pytestmark = pytest.mark.quick
+
 
 def play(monkeypatch, events, is_resuming=False):
     """Return the verdict on the last request. Each event is a strand's number, 0 for the main one, and what it does."""

@@ -6,6 +6,8 @@ from lookahead.record import trail
 from lookahead.record.past import Earlier
 from lookahead.script.replay import verdicts
 
+pytestmark = pytest.mark.quick
+
 TABLE = [
     ("crossing effect saved", verdicts.REPLAYED),
     ("crossing effect", verdicts.CUT_SHORT),

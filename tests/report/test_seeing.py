@@ -21,6 +21,7 @@ def span(fate="needed", **fields):
     return Span("key", "ask", "a.py:1", "model", False, 1.0, 0.0, 1.0, 0.0, fate, 0.0, False, 0.0)._replace(**fields)
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("usage", "split"),
     [
@@ -46,6 +47,7 @@ def test_each_dialects_usage_is_split_alike(usage, split):
     assert reader.usage == split
 
 
+@pytest.mark.quick
 def test_only_what_the_table_prices_costs_money(tmp_path):
     path = tmp_path / "prices.toml"
     spans = [
@@ -65,6 +67,7 @@ def test_only_what_the_table_prices_costs_money(tmp_path):
     assert "big-4.1-mini, no-cache-price" in bill.remarks()[1]
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     "table",
     ["[models", "[m]\ninput = 1", "[models.m.1]\ninput = 1", "models.m.input = '1'", "models.m.input = nan", "\xff"],
@@ -79,6 +82,7 @@ def events(*items):
     return "".join(f"event: any\ndata: {json.dumps(item)}\n\n" for item in items)
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     "body",
     [
@@ -111,6 +115,7 @@ def test_a_models_words_are_found_in_its_answer(body):
     assert answer_in(body_of(parts)) == "Hi\n[tool f] [1]"
 
 
+@pytest.mark.quick
 def test_bodies_of_no_known_form_raise_nothing():
     for body in b"", b"[" * 100_000, b"\xff", b"7", b'{"messages": 0}':
         assert answer_in(body) == "" and prompt_in(body) == body.decode(errors="replace")
@@ -167,6 +172,7 @@ class Caller:
         pass
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(("limit", "is_rate"), [(Limit(8, requests=1), True), (Limit(1, requests=60), False)])
 async def test_a_gate_times_the_waits_for_a_rate_and_not_those_for_a_slot(limit, is_rate):
     gate = Gate(limit, lambda: True)
@@ -178,6 +184,7 @@ async def test_a_gate_times_the_waits_for_a_rate_and_not_those_for_a_slot(limit,
     assert gate.demand().waiting == 1 and (gate.rate_seconds() > 0) == is_rate
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("slots", "rates", "rate_wait", "limit", "option"),
     [

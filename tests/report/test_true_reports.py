@@ -26,6 +26,7 @@ class Task:
         return self.is_done
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(("waves", "width"), [(1, 30), (30, 1), (3, 10)])
 def test_tasks_save_only_the_time_of_calls_that_would_have_followed_each_other(waves, width):
     main, spans = Strand(0), []
@@ -37,6 +38,7 @@ def test_tasks_save_only_the_time_of_calls_that_would_have_followed_each_other(w
     assert summarise(spans, 2).saved == waves
 
 
+@pytest.mark.quick
 def test_a_rate_is_named_though_the_gateway_had_no_slot_and_the_quota_has_changed_since():
     async def play():
         fleet = Fleet(Provider(), limit=Limit(20, requests=1))
@@ -53,6 +55,7 @@ def test_a_rate_is_named_though_the_gateway_had_no_slot_and_the_quota_has_change
     assert "for the rate of 1 requests a minute" in wait.what
 
 
+@pytest.mark.quick
 def test_several_answers_to_one_request_are_shown_apart():
     whole = json.dumps({"choices": [{"message": {"content": text}} for text in ("ab", "cd")]})
     pieces = ({"choices": [{"index": n % 2, "delta": {"content": text}}]} for n, text in enumerate("acbd"))

@@ -8,6 +8,8 @@ from lookahead.core.nodes import BEAT_SECONDS, Beat, Hello
 from lookahead.gateway.fleet import CHECK_SECONDS, Fleet, Machine, Runner
 from lookahead.runner.links import IDLE_BEATS, Link, Links
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize("gateways", [4, 24, 96])
 def test_idle_gateways_share_a_fixed_number_of_beats(gateways):

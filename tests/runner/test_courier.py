@@ -10,6 +10,8 @@ from lookahead.core.packs import PACK_BYTES, FetchPack, PackAnswer, SavePack
 from lookahead.runner.courier import Courier, PackRelay
 from lookahead.runner.stopwatch import Stopwatch
 
+pytestmark = pytest.mark.quick
+
 KEY = "0" * 32
 
 

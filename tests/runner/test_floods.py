@@ -3,8 +3,12 @@
 import socket
 from types import SimpleNamespace
 
+import pytest
+
 from lookahead.core import wire
 from lookahead.runner.attempt import Attempt
+
+pytestmark = pytest.mark.quick
 
 
 def test_a_runner_reads_what_has_come_and_then_turns_away():

@@ -6,6 +6,8 @@ from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.dialects.streaming import asks_for_stream, place_of
 from lookahead.runner.habits import Habits
 
+pytestmark = pytest.mark.quick
+
 CALL = Call("ask", "model", "script.py:1")
 STREAM = Request("POST", "http://model/v1/chat/completions", (), b'{"stream": true}')
 PAGE = Request("GET", "http://site/page", (), b"")

@@ -4,6 +4,8 @@ from lookahead.core.job import CannotInstall
 from lookahead.runner.dependencies import declared
 from lookahead.runner.imports import plan
 
+pytestmark = pytest.mark.quick
+
 
 def libraries(folder, source, learnt=(), **modules):
     for name, text in {"main": source, **modules}.items():

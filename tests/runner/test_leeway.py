@@ -5,6 +5,8 @@ import pytest
 from lookahead.runner.leeway import Leeway
 from lookahead.transport.http1 import batch_seconds
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(("leaves_early", "most_parts"), [(False, 20), (True, 60)])
 def test_a_chain_of_streams_has_few_parts_and_loses_no_more_than_its_share(leaves_early, most_parts):

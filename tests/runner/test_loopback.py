@@ -12,6 +12,8 @@ from lookahead.core.nodes import Assign
 from lookahead.runner import loopback
 from lookahead.runner.uplink import Uplink
 
+pytestmark = pytest.mark.clusters
+
 CALL = Call("ask", None, "script.py:1")
 ADDRESSES = {"here.test": "127.0.0.1", "there.test": "192.0.2.1"}
 

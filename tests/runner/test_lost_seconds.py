@@ -11,6 +11,8 @@ from lookahead.core.orders import Came
 from lookahead.gateway.couriers import Courier, Undelivered
 from lookahead.runner import stopwatch
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(("niceness", "expires_after"), [(b"0", 20), (b"19", 5)], ids=["a command", "a shadow"])
 def test_a_time_limit_omits_a_childs_wait_for_a_core(monkeypatch, niceness, expires_after):

@@ -8,6 +8,8 @@ from lookahead.core.messages import Arrived, Call, Guess, Need, Part, Plan
 from lookahead.core.nodes import Assign
 from lookahead.runner.uplink import Uplink
 
+pytestmark = pytest.mark.clusters
+
 CALL = Call("search", None, "script.py:1")
 
 

@@ -16,6 +16,8 @@ from lookahead.runner.output import Logged, Printed
 from lookahead.runner.stopwatch import Stopwatch
 from lookahead.store.base import Ending
 
+pytestmark = pytest.mark.quick
+
 ANEW = object()
 
 

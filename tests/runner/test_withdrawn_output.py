@@ -1,7 +1,11 @@
 """The search for a first try in standard error holds up the runner, so its cost is bounded."""
 
+import pytest
+
 from lookahead.core.nodes import Saved
 from lookahead.runner import output
+
+pytestmark = pytest.mark.quick
 
 
 def test_a_large_write_is_found_near_the_end_and_is_not_looked_for_at_every_offset(monkeypatch):

@@ -6,6 +6,8 @@ import uuid
 import pytest
 from support.clusters import running_cluster
 
+pytestmark = pytest.mark.clusters
+
 SOURCE = "import subprocess\n{}\ncrash()\nprint('finished')"
 COMMAND = "subprocess.run(['true'])"
 

@@ -10,6 +10,8 @@ import pytest
 from support.trees import tree
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.clusters
+
 PRELUDE = """
 import asyncio, ctypes, json, os, posix, select, shutil, signal, sqlite3, subprocess, sys, tempfile, threading, time
 import zlib

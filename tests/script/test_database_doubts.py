@@ -5,6 +5,8 @@ import pytest
 from .test_databases import mysql, postgres, trial  # noqa: F401
 from .test_operators_steps import server  # noqa: F401
 
+pytestmark = pytest.mark.clusters
+
 # ruff: noqa: F811
 
 CONVERTERS = {

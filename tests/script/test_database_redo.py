@@ -46,6 +46,7 @@ def assert_parks_until_settled(run, words):
     assert outcome.code == 0 and run.rows().count(1) == 1, outcome.stderr
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize(
     ("driver", "open_part", "other", "words"),
     [
@@ -76,6 +77,7 @@ def test_a_statement_is_made_again_only_on_the_rows_that_it_had(trial, driver, o
         assert run.rows() == [1, 15][: 1 + (open_part == [COPY])]
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize("then", ["select 1", "begin"])
 def test_a_cursor_does_not_miss_a_deletion_that_its_server_has_yet_to_count(trial, then):  # noqa: F811
     run = crashed(trial, "psycopg", STOCK, ["declare c cursor for select n from stock"], ["fetch 1 from c"])
@@ -85,6 +87,7 @@ def test_a_cursor_does_not_miss_a_deletion_that_its_server_has_yet_to_count(tria
         assert "Opened again" in run.parks()
 
 
+@pytest.mark.clusters
 def test_an_operator_can_stand_in_for_a_statement_that_now_raises(trial):  # noqa: F811
     source = """
     with (db := connect()).transaction():
@@ -99,11 +102,13 @@ def test_an_operator_can_stand_in_for_a_statement_that_now_raises(trial):  # noq
     assert run.rows() == [1, 5]
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize("driver", ["psycopg", "pymysql"])
 def test_a_row_does_not_get_a_later_time_unasked(trial, driver):  # noqa: F811
     assert_parks_until_settled(crashed(trial, driver, STAMPED, ["insert into stamped (n) values (2)"]), "use the time")
 
 
+@pytest.mark.clusters
 def test_a_function_that_builds_its_query_may_have_read_anything(trial):  # noqa: F811
     body = "declare n int; begin execute 'select sum(n) from stock' into n; return n; end"
     before = [*STOCK, f"create function total() returns int stable language plpgsql as $$ {body} $$"]
@@ -112,6 +117,7 @@ def test_a_function_that_builds_its_query_may_have_read_anything(trial):  # noqa
     )
 
 
+@pytest.mark.clusters
 def test_a_sweep_does_not_go_by_a_time_after_the_scripts_own_commits(trial):  # noqa: F811
     source = f"""
     (other := connect()).execute({STAMPED[0]!r}), other.commit(), (db := connect()).execute("select 1")
@@ -123,11 +129,13 @@ def test_a_sweep_does_not_go_by_a_time_after_the_scripts_own_commits(trial):  # 
     assert "`delete from stamped where at <` goes by that time" in run.parks()
 
 
+@pytest.mark.clusters
 def test_an_update_does_not_reach_a_default(trial):  # noqa: F811
     run = crashed(trial, "psycopg", STAMPED, ["update stamped set n = 2"])
     run.attempts.finish(env=run.env)
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize(
     ("driver", "before", "after"),
     [
@@ -152,6 +160,7 @@ def test_code_on_the_server_does_not_get_another_last_id(trial, driver, before, 
     assert "last generated id" in run.parks() and not run.rows()
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize(
     ("command", "parks", "rows"),
     [("set @a = 1", False, [1]), ("set @a = uuid()", True, [1]), ("insert into t (n) values (2)", True, [1, 2])],
@@ -169,6 +178,7 @@ def test_a_command_at_a_login_is_judged_like_any_statement(trial, command, parks
     assert run.rows() == rows
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize(
     ("text", "dialect", "sources", "overwrites"),
     [
@@ -213,11 +223,13 @@ for n in range(3):
 """
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize("autocommit", [True, False])
 def test_pipelines_are_replayed_with_their_results_and_errors(trial, autocommit):  # noqa: F811
     trial("psycopg", PIPELINES.format(autocommit=autocommit)).resumes("left 0", "entered 1", "synced 1", "left 2")
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize("autocommit", [True, False])
 @pytest.mark.parametrize(("verdict", "rows"), [("--done", [2]), ("--not-done", [1, 2])])
 def test_a_pipeline_that_was_cut_short_is_settled(trial, autocommit, verdict, rows):  # noqa: F811
@@ -233,6 +245,7 @@ def test_a_pipeline_that_was_cut_short_is_settled(trial, autocommit, verdict, ro
     assert (outcome.code, run.rows()) == (0, rows), outcome.stderr
 
 
+@pytest.mark.clusters
 def test_a_pipeline_with_a_commit_of_its_own_is_left_to_the_fence(trial):  # noqa: F811
     source = """
     with (db := connect()).pipeline():
@@ -245,6 +258,7 @@ def test_a_pipeline_with_a_commit_of_its_own_is_left_to_the_fence(trial):  # noq
     assert "a pipeline of psycopg" in run.parks() and run.rows() == [1]
 
 
+@pytest.mark.clusters
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that these would be the same again.")
 @pytest.mark.parametrize(
     ("driver", "statement"), [("pymysql", "update stamped set n = 2"), ("psycopg", "update stamped set at = now()")]

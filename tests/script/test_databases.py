@@ -24,6 +24,8 @@ from support.waiting import wait_until
 from lookahead.chaos import database
 from lookahead.script.boundary.drivers.statements import MYSQL, POSTGRES, classify
 
+pytestmark = pytest.mark.clusters
+
 HEAD = """
 PORT, NAME = int(os.environ["PORT"]), os.environ["NAME"]
 DSN = f"host=127.0.0.1 port={PORT} user=load dbname=postgres options=-csearch_path={NAME}"

@@ -10,6 +10,8 @@ import pytest
 from lookahead.process import origin
 from lookahead.script.boundary import comparisons, periods, retry_loops
 
+pytestmark = pytest.mark.quick
+
 
 class Found(BaseException):
     pass

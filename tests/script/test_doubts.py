@@ -1,5 +1,7 @@
 """A doubt that is open at a crash parks the resume, until it is settled."""
 
+import pytest
+
 from lookahead.record import trail
 from lookahead.record.doubts import OpenDoubts
 
@@ -84,6 +86,7 @@ def test_a_fault_of_ours_parks_the_live_run_before_its_next_side_effect(attempts
     assert (len(attempts.calls("ask")), len(attempts.calls("notify"))) == (1, 1)
 
 
+@pytest.mark.quick
 def test_a_settlement_clears_no_doubt_that_came_after_its_park():
     doubts = OpenDoubts()
     doubts.take(trail.Doubt("first", "first."))

@@ -6,6 +6,8 @@ import pytest
 
 from lookahead.record.arguments import Describer
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize("escape", [str, quote, quote_plus])
 def test_a_key_in_a_path_is_shown_by_its_name(monkeypatch, escape):

@@ -45,6 +45,7 @@ def machine(monkeypatch):
     return Machine(monkeypatch)
 
 
+@pytest.mark.quick
 def test_losing_the_core_while_the_counts_are_read_is_no_wait(machine):
     machine.queued_in_reading = 0.2
     machine.watch.start()
@@ -52,12 +53,14 @@ def test_losing_the_core_while_the_counts_are_read_is_no_wait(machine):
     assert max(machine.watch.stop()) < 0.02
 
 
+@pytest.mark.quick
 def test_time_that_the_host_takes_is_no_work(machine):
     machine.watch.start()
     machine.now += 0.2
     assert max(machine.watch.stop()) < 0.02
 
 
+@pytest.mark.quick
 def test_saving_the_trail_to_a_slow_disk_is_no_wait(machine):
     machine.watch.start()
     machine.journal.save()
@@ -65,6 +68,7 @@ def test_saving_the_trail_to_a_slow_disk_is_no_wait(machine):
     assert max(machine.watch.stop()) < 0.02
 
 
+@pytest.mark.quick
 def test_a_real_wait_beside_a_slow_disk_counts(machine):
     machine.journal.save()
     machine.watch.start()

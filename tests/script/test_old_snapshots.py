@@ -9,6 +9,8 @@ from lookahead.record.older import Lacks
 from lookahead.script.files.folder.changes import GONE, NEW, Change
 from lookahead.script.files.folder.snapshots import Snapshots
 
+pytestmark = pytest.mark.quick
+
 OPENS = notes.MADE((0, 0, 0, "open", "log"), 0, (7, 1, 0, None, 0))
 ENDS = notes.PROCESS(1, events.EXIT, 0)
 

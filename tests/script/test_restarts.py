@@ -9,6 +9,8 @@ from support.waiting import wait_until
 
 from lookahead.script.files.remakes import Remakes
 
+pytestmark = pytest.mark.clusters
+
 OUTLASTS = """
 import posix, subprocess
 from lookahead import tool

@@ -4,6 +4,8 @@ import pytest
 
 from lookahead.script.heir import _shape
 
+pytestmark = pytest.mark.quick
+
 EARLIER = "out/303e70ab-6121-45d7-bc29-ef351533f185.txt"
 
 

@@ -14,6 +14,8 @@ from lookahead.script.boundary.slot_waits import SlotWaits
 from lookahead.script.threads.strands import Strand
 from lookahead.transport import bridge, places
 
+pytestmark = pytest.mark.quick
+
 
 def over(link, **more):
     steps = Mock(detached=False, **{"strands.current.return_value": Strand(0)})

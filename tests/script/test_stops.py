@@ -183,6 +183,7 @@ with ThreadPoolExecutor() as pool:
 """
 
 
+@pytest.mark.clusters
 def test_a_statement_that_failed_on_the_connection_which_the_clean_up_closed_was_cut_short(trial):
     run = trial("psycopg", PRELUDE + IS_FIRST + SHARES.format(autocommit=True))
     assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2
@@ -190,6 +191,7 @@ def test_a_statement_that_failed_on_the_connection_which_the_clean_up_closed_was
     assert run.attempts.settle("--not-done", env=run.env).code == 0 and run.rows() == [1, 2]
 
 
+@pytest.mark.clusters
 def test_a_commit_that_followed_the_clean_ups_rollback_parks_the_resume(trial):
     run = trial("psycopg2", PRELUDE + IS_FIRST + SHARES.format(autocommit=False))
     assert run.attempts.run(env=run.env | {"STOP": ""}).code == -2

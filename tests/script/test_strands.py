@@ -9,6 +9,8 @@ from support.waiting import wait_until
 
 from lookahead.script.threads import strands
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("is_runnable", "cpu_share", "outlasts", "joins"),

@@ -11,6 +11,7 @@ SETTING = "set_config('app.n', '7', false)"
 OF_POSTGRES = "nullif(current_setting('app.n', true), '')::int"
 
 
+@pytest.mark.clusters
 @pytest.mark.parametrize(
     ("driver", "statement", "value"),
     [
@@ -41,6 +42,7 @@ def test_a_resume_does_not_go_on_without_a_setting(trial, driver, statement, val
     assert run.attempts.settle("--not-done", env=run.env).code == 0
 
 
+@pytest.mark.quick
 def test_a_setting_for_one_transaction_leaves_nothing():
     assert not classify("with one as (select set_config('a.b', %s, true)) select * from one", POSTGRES).is_unique
 

@@ -7,6 +7,8 @@ import pytest
 
 from lookahead.script.children.environment import Environments
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("first", "second", "differing"),

@@ -8,6 +8,8 @@ from contextlib import closing
 import pytest
 from support.replicas import Replicas
 
+pytestmark = pytest.mark.clusters
+
 SOURCE = """
 from agent_tools import ask, notify
 for n in range(3):

@@ -12,6 +12,8 @@ from lookahead.gateway.waste import FIRST_TOKENS
 from lookahead.report.explain import findings
 from lookahead.report.summary import summarise
 
+pytestmark = pytest.mark.quick
+
 RULES, DOCUMENT = "Judge it by this rule. " * 400, "The minutes say so. " * 3000
 TOOLS = [{"type": "function", "name": f"tool{n}", "description": "It does a thing. " * 20} for n in range(20)]
 

@@ -14,6 +14,8 @@ from lookahead.quota.limit import Limit
 
 from .test_refusals import STREAM, Run, Scripted, minute_of_ten, play
 
+pytestmark = pytest.mark.quick
+
 TOO_MANY = 429, (("Retry-After", "20"),), {}
 ORDER = Request("POST", "http://provider/v1/orders", (), b"one", read_timeout=4)
 

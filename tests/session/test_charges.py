@@ -17,6 +17,8 @@ from lookahead.dialects.reader import Reader
 from lookahead.dialects.size import size_of
 from lookahead.gateway.purse import Purse, Till
 
+pytestmark = pytest.mark.quick
+
 ASKED = {"model": "m", "max_tokens": 5000, "messages": [{"role": "user", "content": "Hello"}]}
 PROMPT = len(json.dumps(ASKED)) // 4
 USAGE = {"input_tokens": 70, "output_tokens": 30}

@@ -9,6 +9,8 @@ from support.virtual import run_virtually
 
 from lookahead.core.messages import Arrived, Head, Need, Part, Request
 
+pytestmark = pytest.mark.quick
+
 
 def chunk(reason):
     return b"data: %s\n\n" % json.dumps({"choices": [{"finish_reason": reason}]}).encode()

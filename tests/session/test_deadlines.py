@@ -7,6 +7,8 @@ from support.virtual import run_virtually
 
 from lookahead.upstream.deadlines import Contact, Deadline
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("away", "expires"),

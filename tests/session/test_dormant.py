@@ -105,6 +105,7 @@ def machine(tmp_path, monkeypatch):
     return machine
 
 
+@pytest.mark.quick
 def test_a_crowd_takes_both_company_and_a_lack_of_cpu(machine, tmp_path):
     first = crowd.Crowd()
     assert not first.is_here()
@@ -114,6 +115,7 @@ def test_a_crowd_takes_both_company_and_a_lack_of_cpu(machine, tmp_path):
     assert not first.is_here()
 
 
+@pytest.mark.quick
 def test_when_a_run_in_a_crowd_gets_its_turn(machine, tmp_path):
     def gets_turn(silent_for=0.0, arrival=0, start=0, **changes):
         """After a second on busy cores, and then another with these changes."""

@@ -13,6 +13,8 @@ from lookahead.quota.limit import Limit
 from .test_blame import chat, outcome
 from .test_refusals import STREAM, Run, Scripted, play
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("path", "model"),

@@ -9,6 +9,8 @@ from support.virtual import run_virtually
 
 from lookahead.core.messages import Arrived, Head, Part
 
+pytestmark = pytest.mark.quick
+
 FIRST_BYTE = 0.4
 
 

@@ -16,6 +16,7 @@ class Cycle:
         self.itself = self
 
 
+@pytest.mark.quick
 def test_young_and_old_cycles_are_freed_and_python_collects_again_afterwards():
     async def scenario():
         old = Cycle()

@@ -1,9 +1,12 @@
 """A gate's timer, on the event loop that gateways use."""
 
+import pytest
 import uvloop
 
 from lookahead.gateway.gate import Gate
 from lookahead.quota.limit import Limit
+
+pytestmark = pytest.mark.quick
 
 
 def test_a_timer_for_a_time_that_has_passed_stands_for_a_later_one():

@@ -50,6 +50,7 @@ async def test_held_rows_are_saved_though_nothing_follows(attempt, store, run):
     assert store.record(run).trail == [b"x"]
 
 
+@pytest.mark.quick
 async def test_a_slow_write_holds_up_only_its_own_run():
     writes, slow = [], asyncio.Event()
 

@@ -14,6 +14,8 @@ from lookahead.quota.limit import Limit
 from lookahead.runner.leeway import Leeway
 from lookahead.runner.sender import Line
 
+pytestmark = pytest.mark.quick
+
 RATE, PAUSE = 20, 4.0
 
 

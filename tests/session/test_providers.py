@@ -15,6 +15,8 @@ from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit, reserve_of
 from lookahead.report.summary import summarise
 
+pytestmark = pytest.mark.quick
+
 SHARE = Limit(24, reserve=4)
 
 

@@ -27,21 +27,25 @@ def width_seen(answers):
     return queueing.width
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize("width", [1, 2, 4, 8])
 def test_a_queue_is_seen_and_its_width_not_overrated(width):
     assert width / 2 <= width_seen(burst([1.0] * 60, width)) <= max(2, width)
 
 
+@pytest.mark.quick
 def test_a_queue_that_harms_no_needed_call_is_left_alone():
     assert width_seen(burst([1.0] * 60, 2)[:-1]) is None
 
 
+@pytest.mark.quick
 def test_healthy_calls_of_2_to_30_seconds_are_hardly_ever_taken_for_a_queue():
     rng = random.Random(0)
     bursts = [[min(30, max(2, rng.lognormvariate(2, 0.7))) for _ in range(40)] for _ in range(1000)]
     assert sum(width_seen(burst(latencies)) is not None for latencies in bursts) <= 10
 
 
+@pytest.mark.quick
 def test_calls_that_are_slow_with_nothing_ahead_end_the_suspicion():
     assert width_seen([*burst([1.0] * 60, 2), Answer(10.0, 0, False)]) is None
 

@@ -12,6 +12,8 @@ from support.virtual import run_virtually
 from lookahead.core.messages import Arrived, Head, Need, Park, Part, Request
 from lookahead.quota.limit import Limit
 
+pytestmark = pytest.mark.quick
+
 STREAM = (("Content-Type", "text/event-stream"),)
 
 

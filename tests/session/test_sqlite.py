@@ -17,6 +17,8 @@ from lookahead.store import sqlite
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.record import part_row
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.fixture(autouse=True)
 def state(tmp_path, monkeypatch):

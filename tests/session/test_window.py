@@ -12,6 +12,8 @@ from lookahead.gateway.waste import Cost, Waste
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 
+pytestmark = pytest.mark.quick
+
 
 async def loop_of_chains(script, items, steps, dies_after=None, odds=1.0):
     """Run a loop whose items each take some steps in turn. The shadow finds a step once the one before has ended."""

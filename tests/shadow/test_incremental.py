@@ -19,6 +19,8 @@ from lookahead.shadow.state import S, Site
 from lookahead.shadow.values import Unknown, identity
 from lookahead.shadow.worlds import Survey, spread
 
+pytestmark = pytest.mark.quick
+
 PROGRAMS = {
     "chains": """
         def chain(topic):

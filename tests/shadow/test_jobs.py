@@ -1,10 +1,14 @@
 """Local work is repeated in the shadow only where it brings enough forward."""
 
+import pytest
+
 from lookahead.core.identity import Ledger
 from lookahead.shadow.native import note_blocked_call
 from lookahead.shadow.processes import jobs
 from lookahead.shadow.processes.protocol import Facts, Step
 from lookahead.shadow.state import S
+
+pytestmark = pytest.mark.quick
 
 
 def test_many_jobs_are_not_done_for_one_call_but_are_for_many():

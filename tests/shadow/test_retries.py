@@ -67,12 +67,14 @@ def one_round(statuses, found):
     return used, list(trials.added_to(report).wanted)
 
 
+@pytest.mark.quick
 def test_a_failure_never_stands_in():
     statuses = {f"call{status}.0.0.0": status for status in (200, 503, 201, 429, 202, 203)}
     used, _ = one_round(statuses, ["then.0.0.0"])
     assert used == {key for key, status in statuses.items() if status < 400}
 
 
+@pytest.mark.quick
 def test_trials_that_agree_on_retrying_an_awaited_call_do_not_start_it():
     retries = [f"slow.0.0.{k}" for k in range(50)]
     _, wanted = one_round({f"call{n}.0.0.0": 200 for n in range(TRIALS)}, [*retries, "then.0.0.0"])

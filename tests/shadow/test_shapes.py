@@ -6,6 +6,8 @@ import pytest
 
 from lookahead.shadow.shapes import prior_of
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("branch", "odds"),

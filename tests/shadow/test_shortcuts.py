@@ -14,6 +14,8 @@ from lookahead.shadow.syntax.variables import set_global
 from lookahead.shadow.tools import WORTH_CALLING, run_body, unlikely_call
 from lookahead.shadow.values import ALL, WORLDS, Unknown, choice
 
+pytestmark = pytest.mark.quick
+
 HALF, FEW = ALL >> WORLDS // 2, ALL >> WORLDS - 8
 
 

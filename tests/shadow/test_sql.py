@@ -4,6 +4,8 @@ import pytest
 
 from lookahead.shadow.models import sql
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize(
     ("statement", "reads", "looks_inside"),

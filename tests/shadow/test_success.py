@@ -8,6 +8,8 @@ from lookahead.shadow.guesses import success
 from lookahead.shadow.state import S
 from lookahead.shadow.values import NEVER, Unknown
 
+pytestmark = pytest.mark.quick
+
 NAMES = {"": NEVER, "prompt.0.0.0": 2, "page.0l.0.0": 4, "page.0.0.early": 8}
 
 

@@ -86,6 +86,7 @@ for text in dict.fromkeys(json.loads(json.dumps(texts)).values()):
     assert len(asked) == 18
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize("size", [1, 3, 7, 100])
 def test_a_streamed_stand_in_shows_in_the_calls_that_quote_it_however_it_is_cut(monkeypatch, size):
     text = "cheaper parking brings traffic\nback"

@@ -14,6 +14,8 @@ from lookahead.shadow.tools import resources
 from lookahead.shadow.values import ALL, MAX_CASES, WORLDS, Blocked, Split, Unknown, choice
 from lookahead.shadow.worlds import Survey, apply, settle
 
+pytestmark = pytest.mark.quick
+
 KINDS = 4
 """The worlds fall into this many kinds, by their number."""
 OF_KIND = [sum(1 << world for world in range(kind, WORLDS, KINDS)) for kind in range(KINDS)]

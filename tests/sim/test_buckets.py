@@ -1,6 +1,7 @@
 """The simulator's limits that refill, for input and output, and for each key and model."""
 
 import httpx
+import pytest
 
 from lookahead.sim.limits import Bucket
 
@@ -20,6 +21,7 @@ def start(start_sim, **limits):
     return start_sim(latency={"ask": 0}, minute=LONG_MINUTE, rules=rules, **limits)
 
 
+@pytest.mark.quick
 def test_a_bucket_refills_evenly():
     bucket = Bucket(60, 60)
     bucket.spend(60, now=0)

@@ -50,6 +50,7 @@ def hang_up(sim, path, body):
     return sim.wait_for(lambda log: "end" in log[0])[0]
 
 
+@pytest.mark.quick
 def test_template_fields():
     text = expand(
         '{"n": <int 3 3>, "l": <list 2 2>, "p": "<pick a=1 b=0>", "w": "<words 2>", "b": "<bytes 7>"}', Random(1)
@@ -122,6 +123,7 @@ def test_rates_are_limited(start_sim, limit):
     assert 0 < int(answers[-1].headers["retry-after"]) <= 60
 
 
+@pytest.mark.quick
 def test_a_window_frees_what_was_spent_a_minute_ago():
     window = Window(10, 60)
     window.spend(6, now=0)

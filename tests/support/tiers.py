@@ -1,39 +1,47 @@
-"""Puts each test in one of three tiers, by its fixtures and by what its file uses, unless it has a mark."""
+"""Puts each test in a tier, which says what it may start.
 
-import re
-from functools import cache
+A mark on the test or on its file names the tier. Otherwise a test that asks for a cluster's fixture is in `clusters`,
+and any other is in the tier of its folder.
+"""
+
+from pathlib import Path
+
+import pytest
 
 TIERS = {
     "quick": "starts no process",
-    "processes": "starts scripts or servers on this machine",
-    "clusters": "starts a cluster, or some of its nodes",
+    "processes": "may start scripts or servers on this machine",
+    "clusters": "may start a cluster, or some of its nodes",
 }
+_OF_PROCESSES = """agent bench core dialects early frameworks install programs queueing quota replay report
+    reproductions runner script session shadow sim suite transport""".split()
+_OF_CLUSTERS = "client cluster faults protocol web".split()
+FOLDERS = dict.fromkeys(_OF_PROCESSES, "processes") | dict.fromkeys(_OF_CLUSTERS, "clusters")
 _CLUSTER_FIXTURES = {"cluster", "start_cluster"}
-_PROCESS_FIXTURES = {"scripts", "sim", "start_sim"}
-_STARTS_NODES = re.compile(
-    r"support\.(replicas|stand_in_runner|store_nodes|stores)\b|running_cluster|chaos\.(lab|trial)|getfixturevalue"
-)
-_STARTS_PROCESSES = re.compile(
-    r"subprocess|multiprocessing|\bfork|Simulator|LOOKAHEAD\b|support\.(attempts|servers|stand_in_gateway)\b"
-)
+_TESTS = Path(__file__).parent.parent
+
+
+def pytest_configure(config):
+    for tier, meaning in TIERS.items():
+        config.addinivalue_line("markers", f"{tier}: {meaning}")
 
 
 def tier_of(item):
-    if marked := [tier for tier in TIERS if item.get_closest_marker(tier)]:
+    """Return the test's tier, or None if nothing names one."""
+    if marked := [mark.name for mark in item.iter_markers() if mark.name in TIERS]:
         return marked[0]
-    fixtures = set(item.fixturenames)
-    files = {str(item.path)}
-    for name in fixtures:
-        definitions = item._fixtureinfo.name2fixturedefs.get(name, ())
-        files |= {one.func.__code__.co_filename for one in definitions if one.baseid not in ("", ".", "tests")}
-    if fixtures & _CLUSTER_FIXTURES or any(_has(_STARTS_NODES, file) for file in files):
+    if _CLUSTER_FIXTURES.intersection(item.fixturenames):
         return "clusters"
-    if fixtures & _PROCESS_FIXTURES or any(_has(_STARTS_PROCESSES, file) for file in files):
-        return "processes"
-    return "quick"
+    return FOLDERS.get(item.path.relative_to(_TESTS).parts[0])
 
 
-@cache
-def _has(pattern, path):
-    with open(path) as file:
-        return bool(pattern.search(file.read()))
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if tier := tier_of(item):
+            item.add_marker(tier)
+
+
+def pytest_runtest_setup(item):
+    if not tier_of(item):
+        pytest.fail(f"it has no tier: mark it as one of {list(TIERS)}, or list its folder in {__file__}", pytrace=False)

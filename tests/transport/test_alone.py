@@ -3,6 +3,7 @@
 import http.server
 import threading
 
+import pytest
 from support.waiting import wait_until
 from transport.odd_server import reply
 
@@ -103,6 +104,7 @@ def test_a_server_that_takes_one_connection_at_a_time_is_never_blocked(scripts):
     assert outcome.stdout == "x" * 100 + "\n", outcome.stderr
 
 
+@pytest.mark.quick
 def test_the_agent_rests_after_a_streak_of_quick_reads(monkeypatch):
     now, told = [0.0], []
     monkeypatch.setattr(relay, "monotonic", lambda: now[0])

@@ -6,6 +6,8 @@ import pytest
 
 from lookahead.transport.trust import sources_of
 
+pytestmark = pytest.mark.quick
+
 PLAIN = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n"
 
 

@@ -8,6 +8,8 @@ from transport.misbehaving import INTERIM, answer
 from lookahead.transport import framing
 from lookahead.transport.http1 import Response
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.mark.parametrize("block", range(4))
 def test_a_client_is_given_the_bytes_that_the_server_sent(block):

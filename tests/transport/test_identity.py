@@ -11,6 +11,8 @@ from lookahead.core.messages import Head, Part, Request, Trust
 from lookahead.transport import cookies, digest_of, digests, follow_ups, framing, replay_digest_of
 from lookahead.transport.routes import Routes
 
+pytestmark = pytest.mark.quick
+
 CHAT = "https://api.test/v1/chat/completions"
 
 

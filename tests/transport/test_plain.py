@@ -8,6 +8,8 @@ from transport.odd_server import CHUNKED, chunk, reply
 
 from lookahead.core.messages import MAX_RESULT
 
+pytestmark = pytest.mark.clusters
+
 START = """
 import socket, ssl, sys
 URL, TLS, CA = sys.argv[1:]

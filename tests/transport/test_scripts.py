@@ -318,6 +318,7 @@ def test_a_quota_times_out_no_request_of_a_large_aiohttp_batch(scripts, start_si
     assert scripts.ahead(path, options=[*CHAT, "--quota", "model=1", "--sequential"]).code == 0
 
 
+@pytest.mark.quick
 def test_a_long_wait_for_aiohttps_pool_is_excused_like_its_last_part(monkeypatch):
     """Each of 1,000 requests ahead had the pool for a second, and waited half of that for a slot."""
     monkeypatch.setattr(places, "monotonic", lambda: now)

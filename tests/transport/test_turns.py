@@ -36,6 +36,7 @@ print(codes)
 """
 
 
+@pytest.mark.quick
 def test_a_thread_that_leaves_goes_behind_those_that_wait():
     turns, order = Turns(1), []
     assert turns.take([None]) and not turns.take([0])

@@ -15,6 +15,8 @@ from lookahead.transport import framing, http1
 from lookahead.upstream.client import Upstream
 from lookahead.upstream.connections import SAFE_IDLE_SECONDS
 
+pytestmark = pytest.mark.quick
+
 
 @pytest.fixture
 async def upstream():

@@ -6,6 +6,7 @@ import socket
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
+import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from lookahead.core import config
@@ -13,6 +14,8 @@ from lookahead.gateway import api
 from lookahead.gateway.tokens import Tokens
 from lookahead.web.api import bodies, server
 from lookahead.web.api.calls import Service
+
+pytestmark = pytest.mark.quick
 
 
 @asynccontextmanager
