@@ -2,8 +2,9 @@
 
 import asyncio
 
+import psycopg
 from support.stand_in_runner import JOB
-from support.stores import joined
+from support.stores import REPORT, joined
 
 from lookahead.store.base import Batch, Kind, Row
 from lookahead.store.primary import Lane, new_pool
@@ -24,6 +25,23 @@ async def test_any_number_of_lanes_share_a_few_connections_and_leave_the_runs_th
         assert waiting <= 2
         await holder.run("SELECT pg_advisory_unlock(1)")
         assert all(await asyncio.gather(*stuck))
+
+
+async def test_neither_followers_nor_work_on_lost_gateways_stand_in_line_before_a_resume_or_a_beat(replicas, database):
+    conninfo = replicas.conninfo(database)
+    async with joined(conninfo) as store, joined(conninfo, "lost"):
+        await store.queue.submit("run", JOB, {}, take=True)
+        await store.write([Batch("run", 1, [row := Row(Kind.TRAIL, "", 0, b"start")])])
+        [lost] = [member for member in (await store.members.beat(REPORT, {}, False))[0] if member.boot == "lost"]
+        with psycopg.connect(conninfo, target_session_attrs="read-write") as holder:
+            holder.execute("LOCK lookahead.restores, lookahead.ledgers")
+            work = [store.members.close_ledger(lost), store.members.write_ledger(0, {})]
+            stuck = [asyncio.create_task(each) for each in (*work, *(store.run("run") for _ in range(30)))]
+            await asyncio.sleep(0)
+            assert await store.rows("run") == [row]
+            await store.members.beat(REPORT, {}, False)
+            assert not any(task.done() for task in stuck)
+        await asyncio.gather(*stuck)
 
 
 async def test_a_line_is_counted_only_until_it_is_known_to_be_longer_than_the_runs_that_are_going(replicas, database):

@@ -9,8 +9,8 @@ server's settings can end that wait with no warning, so a commit counts only if 
 Each transaction is a single statement, so a client that is paused holds no locks.
 
 A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has 11 connections at
-most: one each for notices, its heartbeat and sealing, three for saves, three for other work that runs wait on, and two
-for all else.
+most: one each for notices, its heartbeat and sealing, three for saves and other short writes, three for other work that
+runs and their clients wait on, and two for all else. The lanes of a pool take turns, however long one's line is.
 """
 
 from __future__ import annotations
@@ -153,7 +153,7 @@ class Primary:
         self._search: asyncio.Task[Server] | None = None
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
         self.address: Server | None = None
-        self.for_runs, self.for_the_rest = new_pool(3), new_pool(2)
+        self.for_saves, self.for_runs, self.for_the_rest = new_pool(3), new_pool(3), new_pool(2)
         self.troubles: dict[Server, Exception] = {}  # Why each server was last passed over.
         self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
