@@ -8,7 +8,7 @@ import random
 import pytest
 
 from lookahead.core.messages import Head, Part, Request
-from lookahead.dialects import has_side_effects, hazards, is_model_route, looked_up
+from lookahead.dialects import has_prompt, has_side_effects, hazards, is_model_route, looked_up
 from lookahead.dialects.hints import Budget, hints_of
 from lookahead.dialects.reader import Reader, Trouble
 from lookahead.dialects.size import size_of
@@ -102,6 +102,33 @@ def test_tools_that_the_route_or_the_model_brings_are_side_effects():
     assert has_side_effects(post(CHAT, {})._replace(body=gzip.compress(b"{}")))
 
 
+@pytest.mark.parametrize("path", [OLLAMA, "/api/generate", "/api/embed", CHAT, PROXY])
+@pytest.mark.parametrize(
+    ("fields", "is_effect"),
+    [
+        ({"messages": [], "keep_alive": 0}, True),
+        ({"prompt": "", "keep_alive": -1}, True),
+        ({"keep_alive": "1h"}, True),
+        ({"prompt": "Hello", "keep_alive": 0}, True),
+        ({"prompt": "Hello", "keep_alive": "0m"}, True),
+        ({"prompt": "Hello", "keep_alive": "10m"}, False),
+        ({"prompt": "Hello", "keep_alive": None}, False),
+    ],
+    ids=str,
+)
+def test_a_request_that_loads_or_unloads_a_model_is_a_side_effect(path, fields, is_effect):
+    assert has_side_effects(post(path, fields)) is is_effect
+
+
+@pytest.mark.parametrize("fields", [{"messages": []}, {"prompt": ""}, {"input": []}, {"prompt": None}], ids=str)
+def test_an_empty_prompt_is_no_prompt(fields):
+    assert not has_prompt(post(OLLAMA, fields))
+
+
+def test_the_rest_of_a_long_answer_may_be_asked_for_early():
+    assert not has_side_effects(post(GEMINI, {"contents": [], "continuationToken": "bW9yZQ=="}))
+
+
 def test_other_requests_are_left_to_their_marks():
     assert not has_side_effects(Request("POST", "https://a.test/search", (), b'{"store": "Berlin"}'))
     assert not any(is_model_route("https://a.test" + path) for path in ("/chain/invoke", "/crm/interactions"))
@@ -191,6 +218,13 @@ PHOTO = base64.b64encode(random.Random(0).randbytes(300_000)).decode()
 )
 def test_a_photo_counts_as_an_image_and_not_as_text(two_photos):
     assert 2000 < size_of(post(CHAT, {"messages": two_photos}).body).most < 4000
+
+
+@pytest.mark.parametrize("text", ["Сегодня тепло. ", "今天很暖和。", "🙂 ", "\\u0041 é "])
+def test_text_counts_alike_whether_or_not_it_is_escaped(text):
+    fields = {"messages": [{"content": text * 1000}, {"image_url": "data:image/jpeg;base64," + PHOTO}]}
+    escaped, plain = (json.dumps(fields, ensure_ascii=it, separators=(",", ":")).encode() for it in (True, False))
+    assert size_of(escaped) == size_of(plain)
 
 
 def test_text_counts_by_its_length():

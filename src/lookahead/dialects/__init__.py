@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from lookahead.core.messages import Request
     from lookahead.dialects.dialect import Dialect, Json
 
+PROMPT_FIELDS = "messages", "input", "prompt"
 _PROMPTS = b'"messages"', b'"input"', b'"prompt"', b'"contents"'
 _MODEL_IN_PATH = "/models/", "/model/", "/endpoints/", "/tunedModels/"
 _COMMON_ENDINGS = "/completions", "/embeddings", "/messages", "/responses"
@@ -73,7 +74,7 @@ def _has_prompt(url: str, body: bytes) -> bool:
     if any(part in path for part in _MODEL_IN_PATH) and not path.endswith(_COMMON_ENDINGS):
         return True
     is_named = isinstance(fields.get("model"), str) or "/deployments/" in path
-    return is_named and not fields.keys().isdisjoint(("messages", "input", "prompt"))
+    return is_named and any(map(fields.get, PROMPT_FIELDS))  # With an empty one, Ollama loads or unloads the model.
 
 
 def asks_model(request: Request, quota: str | None = None) -> bool:

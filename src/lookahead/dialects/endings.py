@@ -21,16 +21,19 @@ _SUCCESSES = words("""
     safety recitation blocklist prohibited_content spii image_safety model_armor
     image_prohibited_content image_recitation language sensitive repetition
     normal finished end endoftext stop_criteria_met max_length token_limit
+    continuation escalation jailbreak max_messages steered load unload
 """)
-_NOT_YET = words("null none not_finished finish_reason_unspecified")  # Some servers put these in each chunk.
+# Some servers put these in each chunk.
+_NOT_YET = words("null none not_finished finish_reason_unspecified blocked_reason_unspecified")
 # These are no successes, since another try may well fare better. But they say nothing of the server's load.
 _MODELS_SLIPS = words("""
     malformed_function_call malformed_model_output malformed_response malformed_tool_use missing_thought_signature
-    no_image too_many_tool_calls unexpected_tool_call
+    no_image too_many_tool_calls unexpected_tool_call schema_enforcement_failed reasoning_deadline_exceeded
+    other image_other pup_limited_disabled
 """)
 _OVERLOADS = words("abort insufficient_system_resource server_timeout")  # These also tell guesses to ease off.
 _FINAL_STATUSES = words("completed incomplete requires_action")
-_REASON_FIELDS = words("finish_reason finishReason stop_reason stopReason done_reason completionReason")
+_REASON_FIELDS = words("finish_reason finishReason stop_reason stopReason done_reason completionReason blockReason")
 # These hold what the model or its caller wrote. Any other may be a proxy's wrapper, whose failure must not be missed.
 _CONTENTS = words("""
     annotations args arguments content function_call input json logprobs metadata parsed parts text tool_calls tools

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 _GENERATE = words("""
     content contents embedContentConfig generationConfig generation_config labels model modelArmorConfig outputConfig
     outputDimensionality requests safetySettings safety_settings serviceTier service_tier systemInstruction
-    system_instruction taskType task_type title toolConfig tool_config tools
+    system_instruction taskType task_type title toolConfig tool_config tools continuationToken continuation_token
 """)
 _INTERACT = words("""
     cache_control generation_config input labels model response_format response_mime_type response_modalities

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 from typing import NamedTuple
 from urllib.parse import unquote
@@ -69,6 +70,9 @@ class Size(NamedTuple):
 
 
 def size_of(body: bytes, url: str = "") -> Size:
+    fields = _fields(body) or {}
+    if fields and b"\\u" in body:  # Some clients write each letter that is not ASCII as an escape of 6 or 12 bytes.
+        body = json.dumps(fields, ensure_ascii=False, separators=(",", ":")).encode(errors="replace")
     media: dict[int, int] = {}  # The length of each file, by where it starts.
     for mark in _MEDIA_MARKS if _may_hold_media(body) else ():
         at = 0
@@ -77,7 +81,6 @@ def size_of(body: bytes, url: str = "") -> Size:
             while found := _BASE64.match(body, at):  # One mark can stand before a list of files.
                 media[found.start(1)], at = len(found[1]), found.end()
     tokens = sum(max(_IMAGE_TOKENS, length // _MEDIA_BYTES_A_TOKEN) for length in media.values())
-    fields = _fields(body) or {}
     settings = {name: value for each in objects([fields, *map(fields.get, _SETTINGS)]) for name, value in each.items()}
     limits = [each.get(name) for each in objects([fields, *map(fields.get, _LIMITS)]) for name in _MOST_OUTPUT]
     most = max((count for count in limits if type(count) is int and 0 <= count < 10**9), default=None)
