@@ -15,7 +15,7 @@ from lookahead import Client
 from lookahead.client import Refused, Unreachable, gateways
 from lookahead.client.gateways import Gateways
 from lookahead.core import bundle, config, wire
-from lookahead.core.api import Answer
+from lookahead.core.api import PREFIX, Answer
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MAX_STDIN, Job
 from lookahead.core.messages import Output
@@ -31,7 +31,7 @@ def post(cluster, operation, body=b"", **headers):
     loaded = config.load(cluster.config)
     gateway = loaded.of_role("gateway")[0]
     with closing(http.client.HTTPConnection(gateway.host, gateway.ports["api"], timeout=60)) as connection:
-        connection.request("POST", f"/api/v4/{operation}", body, {"Authorization": f"Bearer {loaded.secret}"} | headers)
+        connection.request("POST", PREFIX + operation, body, {"Authorization": f"Bearer {loaded.secret}"} | headers)
         return connection.getresponse().status
 
 
@@ -92,11 +92,11 @@ async def test_a_waiting_gateway_pulses_while_it_is_ready_and_a_flood_is_refused
         monkeypatch.setattr(api, name, value)
     app = api.make_app(desk := Stalled(), config.Config("", "secret", (), {}))
     async with TestClient(TestServer(app, host="127.0.0.1"), headers={"Authorization": "Bearer secret"}) as client:
-        responses = [await client.post("/api/v4/run", data=wire.pack(("r",))) for _ in range(3)]
+        responses = [await client.post(PREFIX + "run", data=wire.pack(("r",))) for _ in range(3)]
         assert [response.status for response in responses] == [200, 200, 429]
         assert await responses[0].content.readexactly(3) == wire.pack(None) * 3
         desk.ready = False
-        silent = await client.post("/api/v4/follow", data=wire.pack(("r", (0, 0))))
+        silent = await client.post(PREFIX + "follow", data=wire.pack(("r", (0, 0))))
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(silent.content.readany(), 0.2)
         for response in (*responses, silent):

@@ -23,6 +23,7 @@ from lookahead import Client
 from lookahead.cluster import layout
 from lookahead.cluster.programs import postgres_folder
 from lookahead.core import channel, tls
+from lookahead.core.api import PREFIX
 from lookahead.core.config import load
 from lookahead.store.base import SEALED
 
@@ -37,7 +38,7 @@ PATHS = [
     "/metrics",
     "/v1/openapi.json",
     "/v1/runs",
-    "/api/v4/runs",
+    PREFIX + "runs",
 ]
 
 

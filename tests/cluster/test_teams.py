@@ -25,7 +25,7 @@ from lookahead.bench import TOOLS
 from lookahead.client import gateways
 from lookahead.cluster import layout
 from lookahead.core import tls, wire
-from lookahead.core.api import Refused
+from lookahead.core.api import PREFIX, Refused
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config, load
 from lookahead.core.errors import UsageError
@@ -171,7 +171,7 @@ def test_a_key_reaches_only_its_teams_scripts_and_is_never_shown(cluster, team, 
 
     long_ago = client.keys()["MODEL_KEY"]
     client.set_key("MODEL_KEY", "sk-second")
-    assert team.http("POST", "/api/v4/set_key", content=wire.pack(("MODEL_KEY", "a late copy", long_ago))).is_success
+    assert team.http("POST", PREFIX + "set_key", content=wire.pack(("MODEL_KEY", "a late copy", long_ago))).is_success
     assert client.wait(client.retry("uses")).stdout == b"dnoces-ks\n"
     command("key", "delete", "MODEL_KEY")
     assert client.run(script).stdout == b"none\n" and not client.keys()

@@ -48,7 +48,6 @@ while not os.path.exists(sys.argv[1]):
 """
 # Each kind of change that a release may make without a stop.
 LATER = {
-    "core/wire.py": ("\nPROTOCOL = ", "\nPROTOCOL = 1 + "),
     "core/channel.py": (
         "        self._outbox.append(wire.pack(message))",
         "        hint = {b'': ['Hint', 1]}\n"

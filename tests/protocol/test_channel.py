@@ -108,25 +108,25 @@ async def _call_as(monkeypatch, oldest, newest):
     async with echoing() as (port, accepted):
         with suppress(Refused):
             await connect("127.0.0.1", port, SECRET)
-        return [channel.protocol for channel in accepted]
+        return len(accepted)
 
 
-async def test_the_newest_common_protocol_is_used(monkeypatch):
-    assert await _call_as(monkeypatch, 1, wire.PROTOCOL + 3) == [wire.PROTOCOL]
+async def test_a_node_that_speaks_this_protocol_among_others_is_accepted(monkeypatch):
+    assert await _call_as(monkeypatch, 1, wire.PROTOCOL + 3) == 1
 
 
 async def test_a_node_with_no_common_protocol_is_refused_with_the_remedy(monkeypatch, caplog):
-    assert await _call_as(monkeypatch, wire.PROTOCOL + 1, wire.PROTOCOL + 3) == []
+    assert await _call_as(monkeypatch, wire.PROTOCOL + 1, wire.PROTOCOL + 3) == 0
     assert "127.0.0.1 runs a newer release" in caplog.text and "upgrade this node" in caplog.text
 
 
-async def test_a_gateway_of_the_first_release_is_named_as_older():
-    async def first_release(reader, writer):
-        writer.write(b"lookahead/1\n" + bytes(32))
+async def test_a_gateway_of_an_earlier_release_is_named_as_older():
+    async def earlier_release(reader, writer):
+        writer.write(GREETING + struct.pack("!HH", 3, 5) + bytes(32))
         with suppress(ConnectionError):
             await reader.read()
         writer.close()
 
-    async with await asyncio.start_server(first_release, "127.0.0.1", 0) as server:
+    async with await asyncio.start_server(earlier_release, "127.0.0.1", 0) as server:
         with pytest.raises(Refused, match=r"runs an older release .* upgrade that node"):
             await connect("127.0.0.1", server.sockets[0].getsockname()[1], SECRET)

@@ -18,7 +18,7 @@ from lookahead.core.api import NoBundle, Refused
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park, Part, Trail
 from lookahead.core.sealing import Seal
-from lookahead.store import folders, rollback, sealer, shelves
+from lookahead.store import folders, migrations, rollback, sealer, shelves
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
@@ -409,9 +409,9 @@ async def test_sealing_waits_for_older_gateways_and_then_shuts_them_out(site):
         assert not await site.sealer.seal_some()
     await until(lambda: not site.count(f"pg_stat_activity WHERE application_name = '{older}'"))
     assert not await site.sealer.seal_some()  # It may only be cut off.
-    [(version,)] = site.sql("SELECT version FROM version")
     await site.store.members.depose(older, 1, dead=True)
-    assert await site.sealer.seal_some() and site.sql("SELECT version FROM version")[0][0] > version
+    assert await site.sealer.seal_some()
+    assert site.sql("SELECT version FROM version")[0][0] >= migrations.number_of("131_sealed_runs.sql")
 
 
 @in_bucket

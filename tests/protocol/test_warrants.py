@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lookahead.core import machine, wire
+from lookahead.core import machine
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Identity
@@ -25,7 +25,7 @@ def gateway(secret="the secret"):
 
 
 def runner(name="one", capacity=1000):
-    channel = SimpleNamespace(heard=0, mark=b"mark", protocol=wire.PROTOCOL)
+    channel = SimpleNamespace(heard=0, mark=b"mark")
     return Runner(channel, Hello(name, "", capacity), Machine(4))
 
 

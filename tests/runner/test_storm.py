@@ -12,14 +12,12 @@ from support.stand_in_gateway import SECRET, StandInGateway
 from support.virtual import run_virtually
 from support.waiting import until
 
-from lookahead.core import channel, wire
+from lookahead.core import channel
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
 from lookahead.core.nodes import LOST_SECONDS, Hello
 from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.patience import Patience
-from lookahead.gateway.steps import Steps
-from lookahead.record import trail
 from lookahead.runner.setup import setup_from
 from lookahead.runner.starts import Starts
 from lookahead.store.record import Place
@@ -172,17 +170,6 @@ def test_a_runner_that_hangs_up_is_waited_for_unless_it_is_known_dead(case, outc
         return round(loop.time() - began), is_back
 
     assert run_virtually(waits()) == outcome
-
-
-async def test_a_record_goes_to_no_runner_that_is_too_old_to_read_it():
-    (fleet, (old, new)), steps = _fleet_with("old", "new"), Steps()
-    steps.add([trail.encode(trail.Attempt(trail.VERSION))])
-    old.protocol, new.protocol = wire.OLDEST_PROTOCOL, wire.PROTOCOL
-    for runner in fleet.runners:
-        runner.elsewhere = 0
-    assert fleet.choose("new", protocol=steps.protocol).name == "new"
-    fleet.runners[1].draining = True
-    assert fleet.choose(None, protocol=steps.protocol) is None and fleet.choose(None).name == "old"
 
 
 @pytest.mark.parametrize(("other_is_heard", "seconds"), [(True, 3), (False, LOST_SECONDS)])

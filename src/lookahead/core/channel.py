@@ -26,8 +26,7 @@ from lookahead.core.presence import Acknowledgements
 log = logging.getLogger(__name__)
 
 GREETING = b"lookahead/2\n"
-_FIRST_GREETING = b"lookahead/1\n"  # The first release said nothing more of its protocol.
-_PROTOCOLS = struct.Struct("!HH")  # The oldest and the newest.
+_PROTOCOLS = struct.Struct("!HH")  # A range, so that releases which spoke several can say which node to upgrade.
 HANDSHAKE_SECONDS = 10.0
 _CHALLENGE = 32
 _OPENING = len(GREETING) + _PROTOCOLS.size + _CHALLENGE
@@ -56,8 +55,7 @@ class Channel(asyncio.Protocol):
         self.mark = mark  # The caller's. It is empty if that has the secret itself.
         self._loop = asyncio.get_running_loop()
         challenge = mark + os.urandom(_CHALLENGE - len(mark))
-        self._opening = GREETING + _PROTOCOLS.pack(wire.OLDEST_PROTOCOL, wire.PROTOCOL) + challenge
-        self.protocol = 0
+        self._opening = GREETING + _PROTOCOLS.pack(wire.PROTOCOL, wire.PROTOCOL) + challenge
         self.mismatch: str | None = None  # Why the two ends cannot talk, if that is for want of a common protocol.
         self._handshake: bytearray | None = bytearray()
         self._reader = wire.reader()
@@ -126,9 +124,7 @@ class Channel(asyncio.Protocol):
     def _shake(self, seen: bytearray, data: bytes) -> None:
         answered = len(seen) >= _OPENING
         seen += data
-        if seen.startswith(_FIRST_GREETING):
-            self._agree(1, 1)
-        if not (GREETING.startswith(seen[: len(GREETING)]) or _FIRST_GREETING.startswith(seen)):
+        if not GREETING.startswith(seen[: len(GREETING)]):
             return self.abort()
         theirs = bytes(seen[:_OPENING])
         if not answered and len(seen) >= _OPENING:
@@ -152,9 +148,8 @@ class Channel(asyncio.Protocol):
         self._proved(self)
 
     def _agree(self, oldest: int, newest: int) -> bool:
-        """Whether there is a protocol that both ends speak."""
-        self.protocol = min(newest, wire.PROTOCOL)
-        if self.protocol >= max(oldest, wire.OLDEST_PROTOCOL):
+        """Tell whether the other end speaks this release's protocol."""
+        if oldest <= wire.PROTOCOL <= newest:
             return True
         age, which = ("an older", "that") if newest < wire.PROTOCOL else ("a newer", "this")
         self.mismatch = f"runs {age} release of lookahead, which cannot work with this one: upgrade {which} node"

@@ -7,8 +7,7 @@ Two releases can talk, and a later one can read what an earlier one stored, as l
 - A field is added at the end, with a default. An older reader drops it.
 - A new kind of record is added. An older reader gets an `Unknown`, and a node skips it.
 
-If a sender must know that its peer understands something, raise `PROTOCOL`, and send it only where `Channel.protocol`
-is that high. Raise `OLDEST_PROTOCOL` to shut older nodes and clients out.
+For any other change to what nodes or clients send, raise `PROTOCOL`. Those that differ in it refuse each other.
 """
 
 from __future__ import annotations
@@ -23,8 +22,7 @@ if TYPE_CHECKING:
     _R = TypeVar("_R", bound=type)
     _T = TypeVar("_T", bound=tuple[Any, ...])
 
-PROTOCOL = 5
-OLDEST_PROTOCOL = 3
+PROTOCOL = 6
 
 _TAG = b""
 _RECORDS: dict[str, Any] = {}

@@ -51,7 +51,6 @@ _LARGEST_JOB = job.MAX_STDIN + 5 * job.MAX_ARGUMENTS
 _LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": _LARGEST_JOB, "open_batch": _LARGEST_JOB}
 _LARGEST_OTHER_BODY = 8 * MIB
 _SIGN_IN_SECONDS = 3 * PULSE_SECONDS  # Less than a client waits in silence.
-_PROTOCOLS = {f"v{number}" for number in range(wire.OLDEST_PROTOCOL, wire.PROTOCOL + 1)}
 
 Values = AsyncGenerator[Any, None]
 
@@ -370,7 +369,7 @@ class Api:
 
     async def _serve(self, request: web.Request, caller: Caller) -> web.StreamResponse:
         protocol, _, name = request.path.removeprefix("/api/").partition("/")
-        if protocol not in _PROTOCOLS:
+        if protocol != f"v{wire.PROTOCOL}":
             text = "this client's release of lookahead cannot talk to the cluster's: install the cluster's release"
             raise web.HTTPNotFound(text=text)
         if request.method != "POST" or name not in _ARGUMENTS:

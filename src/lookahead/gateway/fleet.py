@@ -56,7 +56,6 @@ WARM_SECONDS = 240.0  # Well within the time for which a runner keeps an idle in
 _GATHER_SECONDS = 6.0  # Once one runner has connected, the others that can will have within this time.
 _ALONE_SECONDS = 3.0
 _MEMORY_SECONDS = 3600.0  # Of a runner that has left, and of the folders that a runner may fetch.
-_FIRST_WITH_WALLS = 4  # A protocol.
 _CALL_SECONDS, _CALLED = 0.01, 2  # So often at most, so many runners are asked for a beat.
 
 
@@ -161,7 +160,7 @@ class Runner:
 
     @property
     def takes_all(self) -> bool:
-        return not self._is_for_one_team and self.channel.protocol >= _FIRST_WITH_WALLS
+        return not self._is_for_one_team
 
     def takes(self, team: str) -> bool:
         return team == self.identity.team or self.takes_all
@@ -223,14 +222,13 @@ class Fleet:
         cores: float = 0.0,
         resumed: str = "",
         suspicions: int = 0,
-        protocol: int = 0,
         team: str = "",
         is_hurried: bool = False,
     ) -> Runner | None:
         """The least pressed of a few. Taking the best of all would send every gateway to the same one.
 
         `cores` is the script's cost, and `resumed` its program if it has run before. Suspects are kept apart.
-        The runner has to speak at least this `protocol`, and to take the runs of this `team`, whose own come first.
+        The runner has to take the runs of this `team`, whose own come first.
         A run that `is_hurried` avoids a runner that has just joined, since a long queue fills that at once.
         """
 
@@ -245,8 +243,6 @@ class Fleet:
             few += random.sample(warm, min(_CHOICES, len(warm)))
         open_ = [runner for runner in few if fits(runner) and (suspicions or not any(self._misgivings(runner)))]
         open_ = open_ or [runner for runner in self.runners if fits(runner)]
-        if protocol and any(runner.channel.protocol < protocol for runner in open_):
-            open_ = [runner for runner in self.runners if fits(runner) and runner.channel.protocol >= protocol]
         if suspicions > 1:
             open_ = [runner for runner in open_ if not runner.expected_suspects]
         if is_hurried and not suspicions:

@@ -359,11 +359,11 @@ class Host:
 
     async def _try_out(self, owned: _Owned, attempt: Attempt) -> bool | None:
         """Return whether a live run can be resumed on another runner, or None if none can tell just now."""
-        run, job, steps = owned.claim.run, owned.claim.job, attempt.witness.steps
+        run, job = owned.claim.run, owned.claim.job
         await attempt.session.flushed()
         record = await attempt.session.recorder.read(*Kind)
         avoid, cores = owned.runner.name if owned.runner else None, attempt.witness.program.cores
-        runner = self._fleet.choose(avoid, cores, job.program, 0, steps.protocol, job.team)
+        runner = self._fleet.choose(avoid, cores, job.program, 0, job.team)
         if runner is None or run in runner.guests:
             return None
         tryout = Tryout(runner, run, record)
@@ -383,11 +383,10 @@ class Host:
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
         cores = self._admission.programs[claim.job.program].cores
         resumed = claim.job.program * (claim.epoch > claim.base + 1)
-        protocol = owned.attempt.witness.steps.protocol if owned.attempt else 0
         for tries in range(round(LAST_SECONDS / 0.25)):
             if tries * 0.25 >= ROOM_WAIT_SECONDS and not (owned.attempt and owned.attempt.has_calls):
                 break
-            terms = claim.crashes.suspicions, protocol, claim.job.team, self.tenancy.is_overtaking(claim.job.team)
+            terms = claim.crashes.suspicions, claim.job.team, self.tenancy.is_overtaking(claim.job.team)
             if runner := self._fleet.choose(avoid, cores, resumed, *terms):
                 return runner
             await asyncio.sleep(0.25)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable
 
-from lookahead.core import wire
 from lookahead.record import facts, notes, trail
 
 # The script has changed files outside its folder, has left a process running, or has learnt more than can be saved.
@@ -50,11 +49,6 @@ class Steps:
     @property
     def is_acting(self) -> bool:
         return bool(self._open)
-
-    @property
-    def protocol(self) -> int:
-        """The least that a runner must speak to replay it. Format 4 came with protocol 4."""
-        return self.version if self.version > wire.OLDEST_PROTOCOL else 0
 
     def add(self, entries: Iterable[bytes]) -> None:
         for entry in entries:

@@ -1,0 +1,90 @@
+# Where the time goes at 9f26cc19
+
+The questions, written before any machine was started: where does a script's wait go at Larkspur's load? At what rate do finished runs stop following
+arrivals? Does the cluster still collapse?
+
+**It carries Larkspur's load at 5.5x, but only on 36 gateways. It tops out near 60,000 scripts an hour, and three minutes at the target's rate wreck it, with no fault.**
+
+Each load ran once, on virtual machines of 8 cores in three zones, about 2 ms apart. Scripts are the twelve workloads on the realistic profile, at real latencies,
+under a quota that is not cancellable. Traffic went through tunnels that use the machines' cores, and their speeds differed by up to two times.
+The judge passed every run that it saw end: 1,151, 7,354 and 3,532. Only A's first 250 s were kept.
+
+| Load | Scripts an hour | Local work | Gateways | Runners, on 360 cores | Slots | Outcome |
+|---|---|---|---|---|---|---|
+| A | 40,000 | yes | 12 | 300 | 5,000 | Gateways full, at 1.3 s of CPU a script. It took about 28,000 an hour, and 612 were queued after 4 minutes. |
+| B | 40,000 | yes | 36 | 300 | 5,000 | Steady, with needed calls filling 83% of the quota |
+| C | 60,000, with 160,000 for 180 s | none | 36 | 1,000 | 20,000 | Collapse |
+
+## A script's wait, in load B
+
+These are the 3,318 runs that arrived from 120 s to 420 s. A run has 95 calls and 10 s of local work, on average.
+
+| Seconds | Median | 90% | 99% | Mean |
+|---|---|---|---|---|
+| In order: its calls' latencies and its local work | 400 | 477 | 622 | 405 |
+| **The limit:** every branch foreseen, endless quota, side effects and local work in order | 54 | 327 | 433 | 106 |
+| **Its wait** | **75** | **212** | **448** | **110** |
+| From submit to the first call | 0.3 | 0.7 | 1.8 | 0.4 |
+| Computing between calls, or waiting for a core | 0.2 | 6.1 | 16 | 1.7 |
+| Calls on their way out | 0.4 | 3.3 | 8.4 | 1.2 |
+| At the server: calls that started only once needed | 30 | 105 | 380 | 52 |
+| At the server: the rest of early calls | 33 | 87 | 151 | 42 |
+| At the server: side effects | 0.4 | 21 | 36 | 4.4 |
+| Results on their way back: saving, relaying and reading them | 6.3 | 15 | 31 | 8.0 |
+| From the last result to the client | 0.2 | 0.4 | 1.0 | 0.3 |
+
+The median speedup is **5.5x, for a limit of 7.4x. The worst 1% get 0.94x,** and the worst run 0.90x. Extra model time is 7%. The limit is not strict: the runtime
+beats it where it guesses a read or spreads local work over cores, as in `code_repair`.
+
+- **The last ones** are chains, which have more work in order. The worst 1% are all `react_chain`, which loses 22 s on its calls' way out and back, against about 4 s on one machine.
+  A call that is not early takes 0.17 s longer than its server at the median, and 1.2 s at p99. A save takes 0.04 s and 0.49 s.
+- **No machine made a tail.** By runner machine, the median wait over the limit was 1.07 at best, 1.11 in the middle, 1.24 at 90% and 1.32 at worst.
+- **Guesses that found no slot** and so became needed calls took 12 s of a run, in a sample of a fifth. Meanwhile 500 of the 5,000 slots stood idle, and 1,200 guesses waited.
+- **Farthest from their limit** are `screening` (5.5x of 16x), `ticket_triage` (8.7x of 14.5x) and `tree_of_thought` (5.1x of 8.7x).
+- 5 of 62,848 sampled calls waited behind a guess.
+
+| Machines in B | Computing, of their cores | Taken by their host | Idle | Disk busy | Sent, each | CPU for a script |
+|---|---|---|---|---|---|---|
+| 45 of runners | 60% | 7% | 33%, waiting for calls | 0% | 2.6 MB/s | 19 s, of which 10 are its own work |
+| 36 gateway processes, of one core each | 66% | | 34% | 1% | 1.6 MB/s | **2.1 s** |
+| The primary | About 65% | | | 20%, over the three replicas | | **0.45 s,** 510 transactions and 0.8 MB of log |
+| 2 of simulators | 74% | 5% | 21% | 0% | 19 MB/s | |
+
+The simulators were nearly full, so part of the way back may be theirs. In a gateway's profile, parsing stream events takes 16% to 31%, runners' messages 6% to 9%,
+TLS handshakes 5% to 8%, and collections 3% to 6%. Runners may have had `PYTHONUNBUFFERED` set, which multiplies those messages. A script costs a gateway less when it is fuller. A replay of real scripts' messages at one gateway gives similar costs on one machine.
+
+## The collapse, in load C
+
+The quota would allow about 190,000 scripts an hour. Runners' machines were over half idle throughout.
+
+| Seconds | Arrived an hour | Finished an hour, as clients saw it | Running; queued, at the span's end | Gateways ready |
+|---|---|---|---|---|
+| 140 to 210 | 59,000 | 50,000, and still rising | 1,612; 121 | 35 or 36, at 0.84 of a core |
+| 210 to 300 | 162,000 | 34,000 | 2,376; 2,232 | 33 to 36 |
+| 300 to 390 | 160,000 | 20,000 | 5,103; 3,199 | 35 or 36 |
+| 390 to 600 | 60,000 | 3,100 | 10,901; 1,258 | 16 to 36 |
+| 600 to 780 | 60,000 | 900 | 11,933; 6,099 | 12 to 36 |
+| 780 to 940 | none | 700 | About 13,500; 500 | 13 to 31 |
+
+It had not recovered when it was stopped. The gateways' own counters gave up to 11,000 an hour near the end, so waiting clients were starved too.
+
+- **The queue drained into running as throughput fell.** Waiting guesses reached 55,000, a gateway 2.2 GB, and runners' machines 29 of 32 GB.
+- **Slowness was taken for death.** The logs have 24,775 runners given up, 317 live gateways deposed and 6,600 scripts restarted. The store failed over once, at 480 s.
+- **Locks piled up.** Up to 68 sessions waited for row locks in `save`, beside `depose` and the advisory lock of `report_usage`. Gateways logged 1,787 lock timeouts. One machine has not shown these.
+- After the collapse, handshakes took 14% of a gateway, and the event loop itself 34%.
+
+The hosts took more CPU from the stores' and generators' machines late in the load. No zone was lost, since the cluster had already collapsed.
+
+## The machines
+
+B took 3 machines for the store, 9 for gateways, 45 for runners, 2 for 14 simulators and 1 for two generators, with seeds 0 and 1. C added 4 and 2. All three loads took 320 core-hours.
+Each simulator had `--output seeded --hang-up never --tls --tokens-per-second 60`. Chains take about 8 minutes to end. The store's folders grew to 15 GB.
+
+## What follows from it
+
+| Finding | Kind | So |
+|---|---|---|
+| Gateways fill first, at 1.3 to 2.1 s of CPU for a script, where the promises need about 0.02 s | Busy machines | Give each less to do: stop parsing every event, let runners send streams, and then move each script's session to its runner. |
+| Past that point, slowness is taken for death and live runs have no bound | Coordination | Admit work by permit, keep liveness apart from load, and end the store's lock queues. |
+| A call's way back takes 8 s of a run, and guesses that find no slot 12 s | Waiting | Fewer commits to wait for, and spare slots pooled across gateways. |
+| The slowest machine's runs took 1.32 times their limit, and the middle one's 1.11 | No tail | Nothing to spread or repeat. |
