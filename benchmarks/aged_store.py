@@ -34,6 +34,7 @@ from support.replicas import Replicas
 from support.stand_in_runner import JOB
 from support.stores import joined
 
+from lookahead.bench.environment import clear_environment
 from lookahead.cluster.settings import as_file, postgres_parameters
 from lookahead.core.config import Config, load
 from lookahead.core.messages import Part, Trail
@@ -294,4 +295,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.core.polling import holds_within
 
 
@@ -50,4 +51,5 @@ def main(rows=100_000, run=2000):
 
 
 if __name__ == "__main__":
+    clear_environment()
     main(*map(int, sys.argv[2:]))

@@ -19,6 +19,7 @@ from contextlib import closing
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.core.settings import run_folder
 from lookahead.core.wire import pack
 from lookahead.sim.process import Simulator
@@ -156,4 +157,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

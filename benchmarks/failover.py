@@ -25,6 +25,7 @@ from pathlib import Path
 
 import psycopg
 
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos.machine import Machine, isolated, prepare_router
 from lookahead.cluster import control, layout
 
@@ -203,4 +204,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

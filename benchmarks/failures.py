@@ -22,6 +22,7 @@ import tempfile
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos import scale
 from lookahead.chaos.controls import Operator
 from lookahead.chaos.deaths import Appointed, Signalled, deaths
@@ -141,6 +142,7 @@ def time_deaths(options):
 
 
 if __name__ == "__main__":
+    clear_environment()
     failures = {"flood": time_flood, "votes": time_votes, "deaths": time_deaths}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("failure", choices=failures)

@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos import faults
 from lookahead.chaos.lab import Lab
 from lookahead.chaos.machine import ROUTER, isolated
@@ -149,4 +150,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -31,6 +31,7 @@ from support.replicas import free_port
 from support.stand_in_runner import JOB, Rig, StandInRunner
 from support.store_nodes import StoreNodes
 
+from lookahead.bench.environment import clear_environment
 from lookahead.client.remote import Remote
 from lookahead.core import wire
 from lookahead.core.api import PREFIX
@@ -253,4 +254,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

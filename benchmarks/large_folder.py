@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos.controls import Operator
 from lookahead.cluster import layout
 
@@ -114,4 +115,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -20,6 +20,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos.controls import Operator
 from lookahead.sim.process import Simulator
 from lookahead.store.base import Kind
@@ -104,4 +105,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

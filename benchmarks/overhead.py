@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from timing import LOOKAHEAD, PLAIN, timed
 
+from lookahead.bench.environment import clear_environment
 from lookahead.sim.process import Simulator
 
 SCRIPTS = Path(__file__).resolve().with_name("overhead_scripts")
@@ -104,4 +105,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

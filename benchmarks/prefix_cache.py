@@ -9,6 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from overhead import SCRIPTS
 from timing import LOOKAHEAD, PLAIN, timed
 
+from lookahead.bench.environment import clear_environment
 from lookahead.sim.process import Simulator
 
 WAYS = {
@@ -43,4 +44,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -16,6 +16,7 @@ import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
 
+from lookahead.bench.environment import clear_environment
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Plan, Request
 from lookahead.dialects.size import size_of
 from lookahead.gateway.hub import Hub
@@ -158,4 +159,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -18,6 +18,7 @@ from collections import Counter
 from pathlib import Path
 
 from lookahead import Client, bench
+from lookahead.bench.environment import clear_environment
 from lookahead.sim.process import Simulator
 
 LOOKAHEAD = [sys.executable, "-m", "lookahead"]
@@ -83,4 +84,5 @@ def main(path, count=RUNS):
 
 
 if __name__ == "__main__":
+    clear_environment()
     main(*sys.argv[1:])

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.bench.usage import Sampler
 from lookahead.sim.process import Simulator
 
@@ -66,4 +67,5 @@ def main(path, count=LIVE):
 
 
 if __name__ == "__main__":
+    clear_environment()
     main(*sys.argv[1:])

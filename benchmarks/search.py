@@ -15,6 +15,7 @@ from pathlib import Path
 import psycopg
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.core.wire import pack
 from lookahead.store.base import Ending
 from lookahead.store.cipher import Cipher
@@ -86,4 +87,5 @@ def main(path, count="1000000"):
 
 
 if __name__ == "__main__":
+    clear_environment()
     main(*sys.argv[1:])

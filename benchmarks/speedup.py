@@ -32,6 +32,7 @@ from rich.table import Column, Table
 from timing import LOOKAHEAD, PLAIN, timed
 
 from lookahead.bench import WORKLOADS, scripts_in
+from lookahead.bench.environment import clear_environment
 from lookahead.bench.judge import judge, read_trace
 from lookahead.sim.process import Simulator
 
@@ -187,4 +188,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

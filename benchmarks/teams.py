@@ -28,6 +28,7 @@ import psycopg
 from aiohttp import web
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 from lookahead.chaos.controls import LOOKAHEAD, Operator
 from lookahead.core.config import load
 
@@ -261,4 +262,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -15,6 +15,8 @@ import tempfile
 from pathlib import Path
 from statistics import mean, median
 
+from lookahead.bench.environment import clear_environment
+
 ROWS = "rows = [{{'n': n, 'text': f'row {{n}}', 'tags': []}} for n in range({})]"
 TAGS = "sum(len(row['tags']) for row in rows)"
 AGENT = "class Agent:\n    def __init__(self): self.rows, self.steps = rows, 0\n" + "".join(
@@ -79,4 +81,5 @@ def main():
 
 
 if __name__ == "__main__":
+    clear_environment()
     main()

@@ -12,6 +12,7 @@ import uuid
 from pathlib import Path
 
 from lookahead import Client
+from lookahead.bench.environment import clear_environment
 
 REPEATS = 11
 LIBRARIES = {
@@ -70,4 +71,5 @@ def main(path, repeats=REPEATS):
 
 
 if __name__ == "__main__":
+    clear_environment()
     main(*sys.argv[1:])

@@ -7,6 +7,9 @@ from contextlib import ExitStack, closing
 import pytest
 from hypothesis import settings
 
+from lookahead.bench.environment import clear_environment
+
+clear_environment(keep=("LOOKAHEAD_TEST_", "LOOKAHEAD_DEBUG"))
 pytest.register_assert_rewrite("support")
 
 from support.clusters import running_cluster  # noqa: E402

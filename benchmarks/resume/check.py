@@ -51,6 +51,7 @@ import redis
 import tomlkit
 from aiosmtpd.controller import Controller
 
+from lookahead.bench.environment import clear_environment
 from lookahead.runner.enclosures import SHARED, hand_over
 
 HERE = Path(__file__).resolve().parent
@@ -478,4 +479,5 @@ ThreadingHTTPServer.handle_error = lambda *_: None
 SERVER = ThreadingHTTPServer(("127.0.0.1", 0), Server)
 
 if __name__ == "__main__":
+    clear_environment()
     sys.exit(bool(main()))

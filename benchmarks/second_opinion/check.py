@@ -23,6 +23,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import pairwise
 from pathlib import Path
 
+from lookahead.bench.environment import clear_environment
 from lookahead.client import Client, Unreachable
 from lookahead.core.errors import PARKED, UsageError
 
@@ -195,6 +196,7 @@ def judge(options):
 
 
 if __name__ == "__main__":
+    clear_environment()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("action", choices=["load", "judge"])
     parser.add_argument("record", type=Path)

@@ -44,7 +44,8 @@ def test_a_resume_keeps_the_flags_that_fcntl_set(attempts, tmp_path, opened, fla
 
 @pytest.mark.parametrize("read", ["read()", "readall()", "read(2)", "readline()"])
 def test_unbuffered_input_is_read_through_a_file_with_no_name(attempts, read):
-    attempts.write(f"{STEP}data = open(0, 'rb', 0).{read}\nprint(data, os.path.exists('/dev/fd/0'))\nstep()\ncrash()")
+    show = "print(data, os.path.exists('/dev/fd/0'), flush=True)"
+    attempts.write(f"{STEP}data = open(0, 'rb', 0).{read}\n{show}\nstep()\ncrash()")
     assert attempts.crash(stdin="in").stdout == "b'in' False\n"
     assert attempts.finish() == "b'in' False\n"
 

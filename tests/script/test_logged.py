@@ -50,8 +50,8 @@ CASES = {  # A script, and its standard error.
 }
 
 
-def submit(attempts, cluster):
-    options, env = ["--run-id", attempts.name[-30:]], attempts.how()["env"]
+def submit(attempts, cluster, **env):
+    options, env = ["--run-id", attempts.name[-30:]], attempts.how(env)["env"]
     return attempts.scripts.submit(cluster, attempts.path, options=options, env=env, run=attempts.name)
 
 
@@ -63,13 +63,23 @@ def test_standard_error_has_each_line_once(attempts, cluster, name):
     assert (outcome.code, outcome.stderr) == (0, expected)
 
 
-@pytest.mark.parametrize("show", ["print(FIRST)", "on_a_thread(lambda: print(FIRST))"])
-def test_other_output_parks_before_a_side_effect_and_settling_leaves_the_last_try(attempts, cluster, show):
-    attempts.write(f"{PRELUDE}print('start'), think(1), {show}, die_once(), os.system('echo new >> $NOTES')")
-    assert submit(attempts, cluster).code == 75 and attempts.notes() == []
+SHOWS = "print('start'), think(1), {}, die_once(), os.system('echo new >> $NOTES')"
+
+
+def test_other_output_that_died_in_its_buffer_parks_nothing(attempts, cluster):
+    attempts.write(PRELUDE + SHOWS.format("print(FIRST)"))
+    outcome = submit(attempts, cluster)
+    assert (outcome.code, outcome.stdout, attempts.notes()) == (0, "start\nFalse\n", ["new"])
+
+
+@pytest.mark.parametrize(("flush", "env"), [(True, {}), (False, {"PYTHONUNBUFFERED": "1"})])
+@pytest.mark.parametrize("show", ["print(FIRST, flush={})", "on_a_thread(lambda: print(FIRST, flush={}))"])
+def test_other_output_parks_before_a_side_effect_and_settling_leaves_the_last_try(attempts, cluster, show, flush, env):
+    attempts.write(PRELUDE + SHOWS.format(show.format(flush)))
+    assert submit(attempts, cluster, **env).code == 75 and attempts.notes() == []
     flags = "--cluster", cluster.config, attempts.name[-30:]
     assert attempts.cli("settle", *flags, "--not-done", "--wait").code == 0 and attempts.notes() == ["new"]
-    assert attempts.cli("logs", *flags).stdout == submit(attempts, cluster).stdout == "start\nFalse\n"
+    assert attempts.cli("logs", *flags).stdout == submit(attempts, cluster, **env).stdout == "start\nFalse\n"
     assert attempts.cli("verify", *flags).code == 0
 
 

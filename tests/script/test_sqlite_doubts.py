@@ -54,13 +54,14 @@ def test_so_does_code_that_acts_in_another_way(attempts, act):
     assert "[code-in-statement]" in attempts.park()
 
 
-@pytest.mark.parametrize("listener", ["print", "seen.append"])
-def test_so_does_a_built_in_that_listens(attempts, listener):
+@pytest.mark.parametrize(("listener", "unbuffered"), [("print", "1"), ("print", ""), ("seen.append", "")])
+def test_so_does_a_built_in_that_listens(attempts, monkeypatch, listener, unbuffered):
+    monkeypatch.setenv("PYTHONUNBUFFERED", unbuffered)
     steps = 'db.execute("delete from jobs"), db.commit(), pause(), crash()'
     attempts.write(f"{HEAD}seen = []\ndb.set_trace_callback({listener}), {steps}")
     attempts.crash()
     assert "[code-in-statement]" in attempts.park()
-    if listener == "print":  # Its lines are missing from the output too.
+    if unbuffered:  # Its lines had left the process, and are missing from the output too.
         assert attempts.settle("--not-done").code == 75
     assert attempts.settle("--not-done").code == 0
 

@@ -10,6 +10,7 @@ import textwrap
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from importlib.util import cache_from_source
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,13 +56,14 @@ class Scripts:
         path = self.folder / name
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(textwrap.dedent(source).lstrip("\n"))
+        # Python would take a module's old bytecode for good, if its text has the same length and second.
+        Path(cache_from_source(path)).unlink(missing_ok=True)
         return path
 
     def env(self, run):
-        inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
-        path = os.pathsep.join(filter(None, [str(self._tools), inherited.get("PYTHONPATH")]))
-        inherited["LOOKAHEAD_IGNORE_VARIABLES"] = STEERING
-        return inherited | self.sim.env(run) | {"LOOKAHEAD_STATE": str(self.state), "PYTHONPATH": path}
+        path = os.pathsep.join(filter(None, [str(self._tools), os.environ.get("PYTHONPATH")]))
+        own = {"LOOKAHEAD_STATE": str(self.state), "LOOKAHEAD_IGNORE_VARIABLES": STEERING, "PYTHONPATH": path}
+        return os.environ | self.sim.env(run) | own
 
     def start(self, *arguments, program=LOOKAHEAD, env=None, run=None, cwd=None, **popen):
         run, cwd = run or uuid.uuid4().hex, Path(cwd or tempfile.mkdtemp(dir=self._root, prefix="cwd-"))
