@@ -107,7 +107,9 @@ def attend(client: Client, run_id: str, as_json: bool) -> int:
             return exit_code(print_output(client, run_id, as_json, not os.isatty(1))) or 0
         from lookahead.report.live import watching
 
-        with watching(lambda: client.timeline(run_id), run_id, flags_for(client.config)):
+        with watching(
+            lambda: client.timeline(run_id), run_id, flags_for(client.config), lambda: client.show(run_id).ending
+        ):
             return exit_code(print_output(client, run_id, as_json, not os.isatty(1))) or 0
     except KeyboardInterrupt:
         run = target(flags_for(client.config), run_id)

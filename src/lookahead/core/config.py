@@ -10,6 +10,7 @@ import re
 import tomllib
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
+from lookahead.core import fixed_models
 from lookahead.core.errors import UsageError, likeliest
 from lookahead.core.quotas import MOST, Rated, check_apart, rated, selector_of
 
@@ -91,6 +92,7 @@ class Config(NamedTuple):
     object_store: ObjectStore | None = None  # Where sealed runs go, in place of PostgreSQL.
     quota_revision: int = 0  # As in `cluster.quotas`.
     lease_seconds: float | None = None  # For which a gateway starts calls with no word from the store.
+    fixed_marks: tuple[tuple[str, str], ...] = ()  # Of `fixed_models`: a team, or "" for every run, and a mark.
 
     def __repr__(self) -> str:
         return f"<Config {self.path}>"
@@ -204,7 +206,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         top.fail(f"version is {version}, but this lookahead reads version {VERSION}: install the cluster's release")
     top.allow(
         *("version", "secret", "keys", "tls", "trust_scripts", "keep_runs_hours", "longest_call_seconds"),
-        *("lease_seconds", "seal_after_minutes", "object_store"),
+        *("lease_seconds", "seal_after_minutes", "object_store", "fixed_models", "teams"),
         *("postgres", "quota_revision", "quotas", "nodes"),
     )
     secret = top.need("secret", str)
@@ -229,6 +231,7 @@ def parse(document: dict[str, Any], path: str) -> Config:
         trust_scripts=top.get("trust_scripts", bool) or False,
         seal_after_seconds=minutes * 60.0 if minutes else config.seal_after_seconds,
         object_store=_object_store(top),
+        fixed_marks=_fixed_marks(top),
     )
     check_quotas(config.quotas)
     _check_layout(config, top)
@@ -240,6 +243,19 @@ def _lease(top: _Table) -> float | None:
     if seconds is not None and not 3 <= seconds <= 600:
         top.fail(f"lease_seconds is {seconds}: use 3 to 600, or leave it out")
     return seconds
+
+
+def _fixed_marks(top: _Table) -> tuple[tuple[str, str], ...]:
+    found: list[tuple[str, str]] = []
+    for team, table in ("", top), *top.tables("teams"):
+        if table is not top:
+            table.allow("fixed_models")
+        hosts = table.get("fixed_models", list) or ()
+        try:
+            found += ((team, mark) for mark in fixed_models.marks(hosts))
+        except UsageError as error:
+            table.fail(str(error))
+    return tuple(found)
 
 
 def _object_store(top: _Table) -> ObjectStore | None:

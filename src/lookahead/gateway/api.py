@@ -69,7 +69,9 @@ class Operations:
         await self._check_folder(asked)
         if self._caller.max_priority is not None:
             asked = asked._replace(priority=min(asked.priority, self._caller.max_priority))
-        return asked._replace(team=callers.team_of(name), batch="")
+        team = callers.team_of(name)
+        fixed = [mark for whose, mark in self._config.fixed_marks if whose in ("", team) and mark not in asked.routes]
+        return asked._replace(team=team, batch="", routes=(*asked.routes, *fixed))
 
     async def _check_folder(self, code: Job | None) -> None:
         """Treat a folder as missing unless the caller's team has uploaded it."""

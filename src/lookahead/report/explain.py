@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from lookahead.core import misses
+from lookahead.core import fixed_models, misses
 from lookahead.core.quotas import base_of, rated
 from lookahead.quota.limit import RATES
-from lookahead.report.summary import blocked, length, plural, reached_at, used
+from lookahead.report.summary import advice_on_models, blocked, length, plural, reached_at, used
 from lookahead.store.record import RUNNER_LOST
 from lookahead.transport.routes import MODELS
 
@@ -119,6 +119,9 @@ def findings(
     else:
         found += _all_alike((span for span in missed if not span.key), "stop", _NOT_CLOSED, _CLOSE_IT)
         found += _late_calls([span for span in missed if span.key], spans, notes, settings)
+    lost, advice = advice_on_models(notes, times[1] - times[0] - queued)
+    if advice:
+        found.append(Finding("setting", "", lost, f"model calls waited {lost:.1f} s behind side effects", advice))
     if settings:
         found += _idle_settings(spans, settings)
     return _dearest_first(found)
@@ -131,6 +134,7 @@ def _as_they_were(settings: Settings, spans: Sequence[Span]) -> Settings:
     slots = {**settings.quotas, **{name: sizes[0] for name, sizes in limits.items()}}
     rates = {**settings.rates, **{name: rated(*(size or None for size in sizes[1:])) for name, sizes in limits.items()}}
     return settings._replace(
+        routes=fixed_models.split(settings.routes)[1],
         quotas={name: size for name, size in slots.items() if size},
         rates={name: sizes for name, sizes in rates.items() if any(sizes)},
     )

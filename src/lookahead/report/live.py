@@ -9,14 +9,15 @@ import os
 import shlex
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from lookahead.core.errors import UsageError
-from lookahead.report.summary import summarise
+from lookahead.report.summary import advice_on_models, summarise
 
 if TYPE_CHECKING:
+    from lookahead.store.base import Ending
     from lookahead.store.record import Span
 
 PERIOD = 15.0
@@ -38,12 +39,16 @@ class Live:
             self._shown = len(self.spans)
             self._say(f"so far {summarise(self.spans, time.time() - self._began)}")
 
-    def finish(self, interrupted: bool = False) -> None:
+    def finish(self, interrupted: bool = False, notes: Mapping[str, Any] | None = None) -> None:
+        """`notes` are those of the run's ending."""
         if interrupted:
             self._say(f"interrupted: `lookahead resume --wait {self._target}` goes on from here")
         elif self.spans:
             summary = summarise(self.spans, time.time() - self._began)
             self._say(f"{summary} (lookahead explain {self._target})")
+            lost, advice = advice_on_models(notes or {}, summary.seconds)
+            if advice:
+                self._say(f"model calls waited {lost:.1f} s behind side effects. {advice}")
 
     def _say(self, text: str) -> None:
         with suppress(OSError):  # The terminal may be gone.
@@ -51,7 +56,12 @@ class Live:
 
 
 @contextmanager
-def watching(timeline: Callable[[], Sequence[Span]], run_id: str, flags: str = "") -> Iterator[None]:
+def watching(
+    timeline: Callable[[], Sequence[Span]],
+    run_id: str,
+    flags: str = "",
+    ending: Callable[[], Ending | None] = lambda: None,
+) -> Iterator[None]:
     """Report on stderr about a run that goes on elsewhere, until the block ends."""
     live, ended = Live(run_id, 2, flags), threading.Event()
 
@@ -71,4 +81,7 @@ def watching(timeline: Callable[[], Sequence[Span]], run_id: str, flags: str = "
     finally:
         ended.set()
     refresh()
-    live.finish()
+    found = None
+    with suppress(UsageError):
+        found = ending()
+    live.finish(notes=found.notes if found else None)

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 from bisect import bisect
 from collections import defaultdict
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
 
+from lookahead.core import fixed_models
 from lookahead.core.limits import PASSED
+from lookahead.core.misses import UNFIXED
 from lookahead.store.base import Kind
 from lookahead.store.headway import Headway
 
@@ -68,6 +70,17 @@ def plural(count: int, noun: str) -> str:
 def limit_passed(ending: Ending | None) -> str:
     """Name the limit at which a script was stopped, as in "its time limit", or return nothing."""
     return f"its {ending.notes[PASSED]} limit" if ending and ending.has_passed_limit else ""
+
+
+def advice_on_models(notes: Mapping[str, Any], seconds: float) -> tuple[float, str]:
+    """If a run has lost over a fifth of its time for want of `fixed_models`, return how much, and what to write."""
+    by_host = notes.get(UNFIXED, {})
+    if (lost := sum(by_host.values())) <= seconds / 5:
+        return 0.0, ""
+    return lost, (
+        "If the script's commands, webhooks and databases change no model there, put this line in lookahead.toml: "
+        + printable(fixed_models.line_for(by_host))
+    )
 
 
 def printable(text: str) -> str:

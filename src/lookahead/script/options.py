@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 
+from lookahead.core import fixed_models
 from lookahead.core.errors import UsageError, likeliest
 from lookahead.core.quotas import check_apart, check_cancellable, selector_of
 from lookahead.core.settings import Settings
@@ -15,7 +16,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 FILE = "lookahead.toml"
-_LISTS = ("cancellable", "idempotent", "prefetch", "secret_files", "telemetry", "volatile_headers")
+_LISTS = ("cancellable", "fixed_models", "idempotent", "prefetch", "secret_files", "telemetry", "volatile_headers")
 _KEYS = (*_LISTS, "quota", "max_waste", "time_limit", "memory_limit", "install")
 
 
@@ -48,6 +49,7 @@ def settings_for(
     routes = (*file.get("prefetch", ()), *prefetch)
     routes += tuple(f"{route} {TELEMETRY}" for route in (*file.get("telemetry", ()), *telemetry))
     routes += tuple(f"{route} {IDEMPOTENT}" for route in (*file.get("idempotent", ()), *idempotent))
+    routes += fixed_models.marks(file.get("fixed_models", ()))
     Routes(routes)
     waste = file.get("max_waste") if max_waste is None else _share(max_waste, "--max-waste")
     headers = (*file.get("volatile_headers", ()), *volatile_headers)
@@ -84,6 +86,8 @@ def _checked(file: dict[str, Any]) -> dict[str, Any]:
             checked[key] = [value] if isinstance(value, str) else value
             if not isinstance(checked[key], list) or not all(isinstance(item, str) for item in checked[key]):
                 raise UsageError(f'{written} takes a list of strings, such as {written} = ["..."], not {value!r}')
+            if key == "fixed_models":
+                fixed_models.marks(checked[key])
         elif key == "max_waste":
             checked[key] = _share(value, written)
         elif key in ("time_limit", "memory_limit"):

@@ -137,9 +137,18 @@ def recall(name: str) -> tuple[bool, Any]:
     return False, None
 
 
+class Raised:
+    """The outcome of a job that ended with an error of the script's own."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
+
+
 def awaited(name: str) -> Any:
-    """A value that another process works out."""
+    """Return a value that another process works out, or raise the error that it met."""
     found, value = recall(name)
+    if type(value) is Raised:
+        raise value.error.with_traceback(None)
     return value if found else Unknown(NEVER if name in S.facts.values else S.pending(name))
 
 

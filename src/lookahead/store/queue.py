@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 
+from lookahead.core import fixed_models
 from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.job import Job
 from lookahead.core.limits import PASSED, is_raised
@@ -87,6 +88,7 @@ def essence(job: Job) -> Job:
         submitter="",
         priority=0,
         imports=(),
+        routes=fixed_models.split(job.routes)[1],
         project="",
         search_path=(),
     )

@@ -15,7 +15,6 @@ if TYPE_CHECKING:
 
     from lookahead.core.messages import Part, Request
 
-FIELD = "previous_response_id"
 _PARENT = re.compile(rb'"previous_response_id"\s*:\s*"([^"\\]+)"')
 _ID = re.compile(rb'"id"\s*:\s*"([^"\\]+)"')
 _MOST_PARTS = 4  # A stream's first event has the id.

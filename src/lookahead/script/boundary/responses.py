@@ -47,6 +47,7 @@ from lookahead.script.threads import tasks
 from lookahead.script.threads.give_ups import held_until, patience
 from lookahead.transport import clients, follow_ups, framing
 from lookahead.transport.answer import CLOSED
+from lookahead.transport.routes import is_loopback
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -83,7 +84,7 @@ _RETRY = (
 )
 _TOOLS_PATIENCE = 10.0  # Seconds for which a resumed tool may do nothing, and yet not wait for its helper's request.
 _LEFT_BY_TOOL = "was cut short, and may have taken effect. Its tool does not wait for it, so no mark covers it"
-_LOOPBACK = ("localhost", "127.", "[::1]", "0.0.0.0")
+
 _OPTIONAL_CODINGS = {"br": "brotli", "zstd": "zstandard"}  # And the package that a client needs for each.
 
 # By the number of a side-effect tool's call and a request's digest: the step whose outcome is unknown, and why.
@@ -108,11 +109,6 @@ class Requests(NamedTuple):
     tools: Tools
     waits: Waits
     writes: Writes
-
-
-def is_loopback(request: Request) -> bool:
-    host = request.url.partition("://")[2].partition("/")[0].rpartition("@")[2]
-    return host.startswith(_LOOPBACK) or host.partition(":")[0].endswith(".localhost")
 
 
 def _is_ping(request: Request, data: bytes) -> bool:

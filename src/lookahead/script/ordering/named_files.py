@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from functools import cache, lru_cache
+from _bisect import bisect_left
+from functools import lru_cache
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -12,26 +13,39 @@ if TYPE_CHECKING:
 
 _AS_WORDS = bytes(byte if bytes([byte]).isalnum() or byte in b"_." else 32 for byte in range(256))
 _AS_PATHS = str.maketrans("&=\"'\\,:", " " * 7)
-_MOST_READ, _MOST_PATHS = 4096, 48
+_MOST_READ, _MOST_PATHS, _MOST_DOTS = 4096, 48, 8
 
 
 def among(names: Iterable[bytes], request: Request) -> list[bytes]:
     """Return those of the names that the request may hold, however it escapes them: it has all their plain parts."""
-    text = b" ".join([_target(request).encode(errors="replace"), request.body, b""]).translate(_AS_WORDS)
-
-    @cache
-    def words_with(ending: bytes) -> bytes:  # Many names share one, and the text may be long.
-        return b"".join({word + b" " for word in text.split() if ending in word}) if ending in text else b""
+    text = b" ".join([_target(request).encode(errors="replace"), request.body]).translate(_AS_WORDS)
+    # A part must end a word, or come before one of its dots. Backwards, it begins one of these.
+    words = set(text[::-1].split())
+    for word in [word for word in words if b"." in word]:
+        pieces = word.split(b".")
+        words.update(b".".join(pieces[at : at + _MOST_DOTS]) for at in range(1, len(pieces)))
+    ordered = [*sorted(words), b"~"]
 
     def has(part: bytes) -> bool:
-        return part + b" " in (words := words_with(part[-4:])) or part + b"." in words
+        return ordered[bisect_left(ordered, part)].startswith(part)
 
-    return [name for name in names if all(map(has, reversed(_plain_parts(name))))]
+    return [name for name in names if all(map(has, _plain_parts(name)))]
 
 
 @lru_cache(1 << 14)
 def _plain_parts(name: bytes) -> list[bytes]:
-    return name.translate(_AS_WORDS).split()
+    """Return each backwards."""
+    return [b".".join(part.split(b".")[:_MOST_DOTS]) for part in name[::-1].translate(_AS_WORDS).split()]
+
+
+def whole_paths(paths: set[bytes], body: bytes) -> set[bytes]:
+    """Return those of the absolute paths that a body holds. It is searched once for each folder at their top."""
+    found, sizes = set(), {len(path) for path in paths}
+    for top in {path[: path.find(b"/", 1) + 1] or path for path in paths}:
+        at = -1
+        while (at := body.find(top, at + 1)) >= 0:
+            found |= paths.intersection(body[at : at + size] for size in sizes)
+    return found
 
 
 def paths_in(request: Request) -> list[str]:

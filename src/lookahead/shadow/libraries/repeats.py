@@ -143,10 +143,16 @@ def _is_data(value: Any) -> bool:
     return is_known(value) and not any(hasattr(type(value), name) for name in ("close", "aclose", "__aiter__"))
 
 
+def _is_small_array(value: Any) -> bool:
+    """The type is asked first, since some objects make up any attribute."""
+    size = getattr(value, "nbytes", None) if hasattr(type(value), "nbytes") else None
+    return type(size) is int and size < 100_000
+
+
 def check_result(site: Site, function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], value: Any) -> None:
     """A site's first call in a pass gives what it gave in the last, unless it has state out of sight, as in C."""
     S.checked.add(site.id)
-    result = value if type(value) in ATOMS else memory.dumps(value) if getattr(value, "nbytes", 1e9) < 1e5 else MISSING
+    result = value if type(value) in ATOMS else memory.dumps(value) if _is_small_array(value) else MISSING
     if result is MISSING or result != result or S.stand_ins is not None:
         return
     name = memory.fingerprint(function, args, kwargs)

@@ -1,0 +1,239 @@
+"""Holds back the calls that a file or a command may have changed, and no others.
+
+A lookup on this machine waits for a change to any file that its server may have read. A model call waits for a command
+unless the kernel shows that it reached no server, and changed no file that the model's server can see. A model that is
+`FIXED` waits only for what names its host or carries its key.
+"""
+
+from __future__ import annotations
+
+import os
+import posix
+from _io import FileIO
+from contextlib import suppress
+from stat import S_ISREG
+from time import monotonic
+
+from lookahead.core.identity import DOUBTED, FIXED, LOCAL_FILES, MISLED, TRUSTED, UNTRIED, model_server_in, models_at
+from lookahead.dialects.published import KEY_VARIABLES
+from lookahead.script.ordering import disks
+from lookahead.transport.digests import account_of, may_be_data
+from lookahead.transport.routes import host_of
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Iterable, Mapping
+
+    from lookahead.core.messages import Request
+    from lookahead.script.journal import Journal
+
+_SCRIPT, _COMMAND = "script", "command"
+_SHORTEST_KEY, _LONGEST_SCRIPT, _MOST_WORDS = 16, 1 << 16, 16
+_SECONDS_A_SYSTEM_CALL, _SECONDS_A_TRACER = 40e-6, 0.003
+
+
+class Allowance:
+    """How long commands may be slowed by tracing: for 2% of the waits for models, and half of what guesses save."""
+
+    def __init__(self) -> None:
+        self.seconds = 0.25
+        self.free_calls = 0  # Model calls until the guesses that a proof has released can have paid.
+        self._asked_at = self._longest = 0.0
+
+    def model_asked(self) -> None:
+        self.wait_ended()
+        self._asked_at, self.free_calls = monotonic(), max(0, self.free_calls - 1)
+
+    def wait_ended(self) -> None:
+        if self._asked_at:
+            waited, self._asked_at = monotonic() - self._asked_at, 0.0
+            self._longest = max(self._longest, waited)
+            self.seconds += self._longest / 2 if waited < self._longest / 10 else waited / 50
+
+
+class Keys:
+    """The hosts and keys of the models that are `FIXED`."""
+
+    def __init__(self) -> None:
+        self._servers: dict[bytes, str] = {}  # By host or key: its `models_at`.
+        for variable, host in KEY_VARIABLES.items():  # A shadow may ask a model before the script has.
+            if variable in os.environ:
+                self._add(f"https://{host}", host, [os.environ[variable]])
+
+    def learn(self, request: Request) -> None:
+        keys = [*account_of(request).split(), *(value for name, value in may_be_data(request) if name == "key")]
+        self._add(request.url, host_of(request), keys)
+
+    def _add(self, url: str, host: str, keys: list[str]) -> None:
+        signs = [host, *(key for key in keys if len(key) >= _SHORTEST_KEY)]
+        self._servers = self._servers | dict.fromkeys(map(os.fsencode, signs), models_at(url))
+
+    def in_request(self, request: Request) -> set[str]:
+        """Return the servers of which a request has the host or the key in its query, headers or body."""
+        if not self._servers:
+            return set()
+        head = " ".join([request.url.partition("?")[2], *(value for _, value in request.headers)])
+        return self._in(head.encode(errors="replace") + request.body)
+
+    def in_command(self, words: list[str], folder: str, stdin: object, given: Mapping[str, str] | None) -> set[str]:
+        """The same for a command's line, its input, the scripts that it names, and the variables that these name.
+
+        Of its other variables, only those count that the script has set for it. Every command inherits the rest.
+        """
+        if not self._servers:
+            return set()
+        texts = [os.fsencode(" ".join(words)), *(_script(os.path.join(folder, word)) for word in words[:_MOST_WORDS])]
+        texts.append(stdin if isinstance(stdin, bytes) else str(stdin).encode(errors="replace"))
+        text = b" ".join(texts)
+        found = self._in(text)
+        for name, value in (os.environ if given is None else given).items():
+            is_set = given is not None and os.environ.get(os.fsdecode(name)) != os.fsdecode(value)
+            if (servers := self._in(os.fsencode(value))) and (is_set or _has_word(text, os.fsencode(name))):
+                found |= servers
+        return found
+
+    def _in(self, text: bytes) -> set[str]:
+        return {server for sign, server in self._servers.items() if sign in text}
+
+
+def _script(path: str) -> bytes:
+    with suppress(OSError, ValueError):
+        if S_ISREG((status := posix.stat(path)).st_mode) and status.st_size <= _LONGEST_SCRIPT:
+            with FileIO(path) as file:
+                return file.readall()
+    return b""
+
+
+def _has_word(text: bytes, word: bytes) -> bool:
+    import re
+
+    return word in text and bool(re.search(rb"\b%b\b" % re.escape(word), text))
+
+
+class Exposure:
+    """Call all but `changing`, `made_folder` and `give_away` with the runtime quiet."""
+
+    def __init__(self, journal: Journal, own_folder: str | None) -> None:
+        """`own_folder` is that of a cluster run, which no other machine mounts."""
+        self._journal, self._own_folder = journal, own_folder and os.path.join(os.path.realpath(own_folder), "")
+        self.keys, self._allowance, self._secrets = Keys(), Allowance(), disks.SecretFolders()
+        self._is_new = bool(own_folder) and not journal.ledger.writes  # No attempt can have told of it.
+        if own_folder and self._is_new:
+            self._secrets.add(own_folder)
+
+        self._changed: dict[str, object] = {}  # Files that may have changed since the last lookup, and how they were.
+        self._unread: dict[str, tuple[int, ...]] = {}  # By path: its `unread_state`, since before any early lookup.
+        self._has_hidden = self._has_lost_track = False  # Since then, a secret folder has changed, or been told.
+
+        self._hosts: dict[str, str] = {}  # Of the model servers that the script has asked, and that can change.
+        has_traced = journal.ledger.trust_in_commands != UNTRIED
+        self._changes = [int(has_traced), int(has_traced), 0]  # By distance: commands whose files a server there sees.
+        self._followed: dict[str, int] = {}  # By model server: that count at its last call.
+
+    # Folders that no server knows.
+
+    def made_folder(self, path: str) -> None:
+        with self._journal.lock:
+            self._secrets.add(path)
+
+    def give_away(self) -> None:
+        """Note a message, or a file outside the secret folders, which may have told their names."""
+        writers = self._secrets.give_away()
+        self._has_lost_track |= bool(writers)
+        if _COMMAND in writers:
+            self._changes[disks.THIS_MACHINE] += 1
+            self._changes[disks.PRIVATE_NETWORK] += 1
+
+    def before_request(self, request: Request, reads: tuple[str, ...]) -> None:
+        """Note a request that may start early, even if it is being replayed."""
+        with self._journal.lock:
+            if FIXED in reads:
+                self.keys.learn(request)
+            if self._is_new and not self._changed:  # A shadow is to expect that the script writes in its own folder.
+                self._journal.judge_files(False)
+            self._is_new = False
+            if self._secrets and self._secrets.are_named_in(request.url.encode(errors="replace") + request.body):
+                self.give_away()
+
+    # Lookups.
+
+    def changing(self, path: str, is_in_tool: bool) -> None:
+        """Note that a file is about to change. A tool's marks answer for what it changes."""
+        with self._journal.lock:
+            if not (self._secrets and self._secrets.hides(os.path.realpath(path), _SCRIPT)):
+                self.give_away()
+                if not is_in_tool:
+                    self._changed[path] = None
+            else:
+                self._has_hidden |= not is_in_tool
+
+    def before_lookup(self, stamps: Mapping[str, object], lasting: Iterable[str], settled: int) -> None:
+        """Give up the early lookups on this machine, if they began before a change that their server may read.
+
+        A server that goes by a file has to read it once it has changed. So a file does not matter if it had an unread
+        change when those lookups began, and still has. `stamps` tell how the `changed_files` are now, the `lasting`
+        ones can change again with no event, and early lookups may have begun behind writes up to `settled`.
+        """
+        states = {path: disks.unread_state(path) for path, stamp in stamps.items() if stamp != self._changed[path]}
+        self._changed = {path: stamps[path] for path in lasting if path in stamps}
+        doubtful = {path: state for path, state in states.items() if not state or state != self._unread.get(path)}
+        matters, self._has_lost_track = bool(doubtful) or self._has_lost_track, False
+        if matters and self._journal.ledger.last_write((LOCAL_FILES,)) <= settled:
+            self._journal.news((LOCAL_FILES,))
+        for path, state in doubtful.items():
+            self._unread[path] = state if state and disks.notes_reads(path) else ()
+        if states or self._has_hidden:
+            self._journal.judge_files(matters)
+        self._has_hidden = False
+
+    @property
+    def changed_files(self) -> list[str]:
+        return list(self._changed)
+
+    # Model calls.
+
+    def before_prompt(self, host: str, reads: tuple[str, ...]) -> None:
+        """Begin an era at a model server that can see a file which a command has changed."""
+        if not (server := model_server_in(reads)) or FIXED in reads:
+            return
+        self._allowance.model_asked()
+        self._hosts[server] = host
+        changes = self._changes[disks.distance(host)] if any(self._changes) else 0
+        if self._followed.get(server, 0) < changes:
+            self._followed[server] = changes
+            self._journal.expose(server)
+
+    def wants_proof(self) -> bool:
+        """Tell whether it is worth tracing the next command."""
+        self._allowance.wait_ended()
+        is_affordable = self._allowance.seconds > 0 or self._allowance.free_calls > 0
+        return bool(self._hosts) and is_affordable and self._journal.ledger.trust_in_commands != MISLED
+
+    def command_untraced(self) -> None:
+        if self._hosts and self._journal.ledger.trust_in_commands > DOUBTED:
+            self._journal.trust_commands(DOUBTED)
+
+    def command_ended(self, calls: int, files: list[str] | None) -> bool:
+        """Take a tracer's report, and return whether it has made commands trusted."""
+        self._allowance.seconds -= _SECONDS_A_TRACER + calls * _SECONDS_A_SYSTEM_CALL
+        with self._journal.lock:
+            has_reached = files is None or not disks.are_local(files)
+            in_sight = [path for path in files or () if not self._secrets.hides(path, _COMMAND)]
+            if has_reached or in_sight:
+                self.give_away()
+            self._journal.command_ended(has_reached)
+            is_harmless = not has_reached and not (in_sight and self._count_change(in_sight))
+            before = self._journal.ledger.trust_in_commands
+            after = MISLED if before == MISLED else TRUSTED if is_harmless else MISLED if before == TRUSTED else DOUBTED
+            if after != before:
+                self._journal.trust_commands(after)
+                self._allowance.free_calls = 3 * (after == TRUSTED)
+            return after == TRUSTED != before
+
+    def _count_change(self, files: list[str]) -> bool:
+        """Count a command that has changed these files, and tell whether any model's server can see them."""
+        is_own = self._own_folder and all(f"{path}/".startswith(self._own_folder) for path in files)
+        furthest = disks.THIS_MACHINE if is_own else disks.PRIVATE_NETWORK
+        for distance in range(furthest + 1):
+            self._changes[distance] += 1
+        return any(disks.distance(host) <= furthest for host in self._hosts.values())

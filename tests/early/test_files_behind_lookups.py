@@ -1,0 +1,152 @@
+"""A lookup at a server on this machine never overtakes a change to a file that the server reads."""
+
+import time
+
+import pytest
+from support.mock_provider import MockProvider
+from support.waiting import wait_until
+
+from lookahead.core.messages import Request
+from lookahead.script.ordering import disks, named_files
+
+LOOKUPS = ["--prefetch", "GET */item/*"]
+WRITES = {
+    "written again": "open(PATH, 'w').write(value)",
+    "appended to": "open(PATH, 'a').write(value)",
+    "kept open": "kept = kept or open(PATH, 'a'); kept.write(value); kept.flush()",
+    "replaced": "open(PATH + '.new', 'w').write(value); os.replace(PATH + '.new', PATH)",
+}
+
+
+@pytest.fixture
+def provider(scripts):
+    with MockProvider(scripts) as server:
+        yield server
+
+
+def number_of(request):
+    return int(request.path.rpartition("/")[2])
+
+
+def was_asked(provider, number, since=0):
+    return any(request.path == f"/item/{number}" for request in provider.log[since:])
+
+
+@pytest.mark.parametrize("reads_from", [0, 5])
+@pytest.mark.parametrize("write", WRITES)
+def test_a_lookup_sees_a_file_that_it_does_not_name(provider, tmp_path, write, reads_from):
+    """A server that first reads the file late does so once its changes have seemed not to matter."""
+    path = tmp_path / "setting"
+
+    def answer(request):
+        seen = path.read_text()[-1:] if path.exists() and number_of(request) >= reads_from else "-"
+        time.sleep(0.02)  # So each change gets a time of its own.
+        return {"text": seen}
+
+    provider.answer, provider.awaits = answer, lambda: was_asked(provider, 7)
+    outcome = provider.run(
+        f"""
+        PATH, kept, seen = {str(path)!r}, None, ""
+        ask("first")
+        for number, value in enumerate("abcdefgh"):
+            {WRITES[write]}
+            seen += text(post(f"/item/{{number}}"))
+        print(seen)
+        """,
+        LOOKUPS,
+    )
+    assert outcome.stdout == "-" * reads_from + "abcdefgh"[reads_from:] + "\n", outcome.stderr
+
+
+def test_a_lookup_sees_which_files_exist_and_what_sqlite_has_committed(provider, tmp_path):
+    import sqlite3
+
+    def answer(request):
+        with sqlite3.connect(tmp_path / "db") as database:
+            rows = database.execute("select count(*) from t").fetchone()[0]
+        return {"text": rows + len(list(tmp_path.glob("flag*")))}
+
+    sqlite3.connect(tmp_path / "db").execute("create table t(x)")
+    provider.answer, provider.awaits = answer, lambda: was_asked(provider, 2)
+    outcome = provider.run(
+        f"""
+        import sqlite3
+        ask("first")
+        for number in range(3):
+            open(f"{tmp_path}/flag{{number}}", "w").close()
+            print(text(post(f"/item/{{number}}")))
+        database = sqlite3.connect("{tmp_path}/db")
+        for number in range(3, 6):
+            database.execute("insert into t values (1)"), database.commit()
+            print(text(post(f"/item/{{number}}")))
+        """,
+        LOOKUPS,
+    )
+    assert outcome.stdout.split() == list("123456"), outcome.stderr
+
+
+@pytest.mark.parametrize("write", ["appended to", "kept open", "written again"])
+def test_lookups_overlap_past_a_file_that_nobody_reads(provider, tmp_path, write):
+    path = tmp_path / "results"
+    if not disks.notes_reads(str(tmp_path)):
+        pytest.skip("this disk keeps no times of access")
+
+    def answer(request):
+        size, since = path.stat().st_size if path.exists() else 0, len(provider.log)
+        is_in_turn = size == sum(range(number_of(request) + 2)) or (
+            write == "written again" and size == number_of(request) + 1
+        )
+        time.sleep(0.02)  # So each change gets a time of its own.
+        if number_of(request) == 6 and is_in_turn:
+            wait_until(lambda: was_asked(provider, 7, since))
+        return {"text": is_in_turn}
+
+    provider.answer = answer
+    outcome = provider.run(
+        f"""
+        PATH, kept = {str(path)!r}, None
+        for number in range(8):
+            value = "x" * (number + 1)
+            {WRITES[write]}
+            print(text(post(f"/item/{{number}}")))
+        """,
+        LOOKUPS,
+    )
+    assert outcome.stdout.split()[-1] == "False", outcome.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that a server has looked at a file's size")
+def test_a_lookup_sees_the_size_of_a_file_that_nobody_reads(provider, tmp_path):
+    path = tmp_path / "results"
+    if not disks.notes_reads(str(tmp_path)):
+        pytest.skip("this disk keeps no times of access")
+
+    def answer(request):
+        size, since = path.stat().st_size if path.exists() else 0, len(provider.log)
+        time.sleep(0.02)
+        if number_of(request) == 6 and size == 7:
+            wait_until(lambda: was_asked(provider, 7, since))
+        return {"text": size}
+
+    provider.answer = answer
+    source = f"for n in range(8):\n    open({str(path)!r}, 'a').write('x'), print(text(post(f'/item/{{n}}')))"
+    assert provider.run(source, LOOKUPS).stdout.split() == list("12345678")
+
+
+@pytest.mark.parametrize(
+    ("write", "mark"),
+    [("open('notes', 'w').close()", "GET */item/* reads="), ("tool(writes='notes')(open)('notes', 'w')", LOOKUPS[1])],
+)
+def test_a_mark_can_say_that_a_file_does_not_matter(provider, write, mark):
+    provider.answer = lambda request: {"text": request.is_early}
+    provider.awaits = lambda: was_asked(provider, 1)
+    outcome = provider.run(f"ask('first')\n{write}\nprint(text(post('/item/1')))", ["--prefetch", mark])
+    assert outcome.stdout == "True\n", outcome.stderr
+
+
+@pytest.mark.quick
+def test_names_are_found_by_their_endings_and_paths_whole():
+    names = [b"out.txt", b"t.txt", b"out", b"ou", b"in.txt", b"a b.md", b"txt"]
+    request = Request("POST", "http://localhost/a%20b.md", (), b'{"file": "dir\\/about.txt.gz"}')
+    assert named_files.among(names, request) == [b"out.txt", b"t.txt", b"out", b"a b.md", b"txt"]
+    assert named_files.whole_paths({b"/a/b", b"/a/c", b"/d"}, b"/x/a/b /a/ c /d") == {b"/a/b", b"/d"}
