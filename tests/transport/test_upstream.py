@@ -13,7 +13,7 @@ from transport.odd_server import CHUNKED, KEPT_OPEN, chunk, closed_port, reply
 from lookahead.core.messages import UNSENT, Pull, Request, Trust
 from lookahead.transport import framing, http1
 from lookahead.upstream.client import Upstream
-from lookahead.upstream.connections import SAFE_IDLE_SECONDS
+from lookahead.upstream.pool import SAFE_IDLE_SECONDS
 
 pytestmark = pytest.mark.quick
 
@@ -29,8 +29,8 @@ def get(server, path, **fields):
     return Request("GET", f"{server.url}/{path}", (), b"")._replace(**fields)
 
 
-async def parts_of(upstream, request, effect=False, **options):
-    parts = [part async for part in upstream.send("key", request, effect=effect, **options)]
+async def parts_of(upstream, request, effect=False, key="key", **options):
+    parts = [part async for part in upstream.send(key, request, effect=effect, **options)]
     assert [(part.number, part.last) for part in parts] == [(n, n == len(parts) - 1) for n in range(len(parts))]
     return parts
 
@@ -43,12 +43,12 @@ async def test_adds_nothing_and_follows_nothing(upstream, server):
     assert json.loads(part.data) == ["POST", "/a/../echo?x=%2f", [": ".join(pair) for pair in headers], "hi"]
 
 
-async def test_reads_share_a_connection_and_side_effects_keep_to_their_own_clients(upstream, server):
+async def test_reads_and_side_effects_keep_to_their_own_clients(upstream, server):
     sent = [("a", "1", False), ("b", "1", False), ("a", "1", True), ("a", "2", True), ("b", "1", True)]
     for run, client, effect in [*sent, *sent[2:], ("a", "1", False)]:
         await parts_of(upstream, get(server, "plain", client=client), effect, run=run)
     ports = [port for *_, port in server.seen]
-    assert ports[0] == ports[1] and len(set(ports[1:5])) == 4
+    assert len(set(ports[:5])) == 5
     assert ports[5:] == [*ports[2:5], ports[2]]
 
 
@@ -76,15 +76,15 @@ async def test_nothing_is_sent_again_on_an_owned_connection(upstream, server):
 
 
 async def test_a_stale_connection_costs_a_read_one_resend_and_a_side_effect_nothing(upstream, server):
-    answers = [await parts_of(upstream, get(server, f"first-only?{n}"), effect=n == 2) for n in range(3)]
+    answers = [await parts_of(upstream, get(server, f"first-only?{n}", client="1"), n == 2) for n in range(3)]
     assert [part.data for (part,) in answers] == [b"first"] * 3
     assert [target[-1] for _, target, _ in server.seen] == ["0", "1", "1", "2"]
 
 
 @pytest.mark.parametrize("path", ["drop", "reset", "cut", "silent"])
 async def test_a_side_effect_that_may_have_arrived_is_sent_once_and_is_unknown(upstream, server, path):
-    await parts_of(upstream, get(server, "plain"))
-    *_, last = await parts_of(upstream, get(server, path, read_timeout=0.5), effect=True)
+    await parts_of(upstream, get(server, "plain", client="1"))
+    *_, last = await parts_of(upstream, get(server, path, client="1", read_timeout=0.5), effect=True)
     assert last.failure.kind not in UNSENT
     assert len(server.seen) == 2
 
@@ -106,8 +106,8 @@ async def test_failures_before_sending_say_so(upstream, server, tls_server):
 
 async def test_an_unchecked_connection_is_not_lent_to_a_request_that_checks(upstream, tls_server):
     for trust in Trust(verify=False), Trust((), tls_server.ca_file.read_text()):
-        assert (await parts_of(upstream, get(tls_server, "plain", trust=trust)))[0].data == b"hello"
-    assert (await parts_of(upstream, get(tls_server, "plain")))[0].failure.kind == "tls"
+        assert (await parts_of(upstream, get(tls_server, "plain", client="1", trust=trust)))[0].data == b"hello"
+    assert (await parts_of(upstream, get(tls_server, "plain", client="1")))[0].failure.kind == "tls"
 
 
 async def test_five_megabytes_come_in_bounded_parts(upstream, server):
@@ -195,7 +195,7 @@ async def test_a_needed_call_does_not_wait_behind_the_lookups_of_guesses(upstrea
 
     monkeypatch.setattr(socket, "getaddrinfo", look_up)
     requests = [Request("GET", f"http://guess{n // 2}.test/plain", (), b"") for n in range(200)]
-    guesses = asyncio.gather(*(parts_of(upstream, request, is_early=lambda: True) for request in requests))
+    guesses = asyncio.gather(*(parts_of(upstream, one, key="a.0l.0.0", is_early=lambda: True) for one in requests))
     try:
         await until(lambda: asked)
         assert (await parts_of(upstream, Request("GET", "http://needed.test/plain", (), b"")))[0].data == b"hello"

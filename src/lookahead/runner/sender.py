@@ -11,7 +11,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Any
 
 from lookahead.core import orders
@@ -34,14 +34,14 @@ _PROMPT_PARTS = 3  # The head, an event that only names the speaker, and the fir
 class Try:
     """One request, and all that has come of its answer."""
 
-    def __init__(self, line: Line, order: Send, request: Request, leeway: Leeway) -> None:
+    def __init__(self, line: Line, order: Send, request: Request, leeway: Leeway, script: Hashable) -> None:
         self.order, self.request, self.name = order, request, orders.try_name(line.name, order.number)
         self.parts: list[Part] = []
         self.is_wanted = True  # Its script may yet use it.
         self.is_shown = False  # The script has been given the start of the answer.
         self.overdue_part = 0  # The latest for which the script has said `Overdue`.
         self.held_seconds = 0.0  # By how much its latest batch was longer than usual.
-        self._leeway = leeway
+        self._leeway, self._script = leeway, script
         self._granter, self._upstream, self._is_paced = line, line.upstream, request.is_paced
         self._listener: Line | None = None  # Where its parts go,
         self._number = order.number  # and under which number.
@@ -55,8 +55,7 @@ class Try:
         self._pulling: asyncio.Task[None] | None = None
         if order.patience and request.read_timeout:
             self._watchdog = Watchdog(self._upstream.contact, request.read_timeout, self._may_time_out, self._overrun)
-        # Connections that belong to one client are all the gateway's, which sends that client's side effects.
-        request = request._replace(read_timeout=order.patience or request.read_timeout, client="")
+        request = request._replace(read_timeout=order.patience or request.read_timeout)
         request = request._replace(connect_timeout=min(request.connect_timeout or math.inf, CONNECT_SECONDS))
         self._task: asyncio.Task[None] | None = asyncio.create_task(self._exchange(request))
         self._task.add_done_callback(self._end)
@@ -111,7 +110,8 @@ class Try:
             sending = self._upstream.send(
                 self.order.key,
                 request,
-                run=self.order,
+                run=self._script,
+                puller=self.order,
                 is_early=lambda: self._is_early,
                 progressed=self._progressed,
                 may_time_out=self._may_time_out,
@@ -228,8 +228,9 @@ class Line:
         self.heard: dict[int, Try] = {}  # Those in flight whose parts go to this link.
         self.own_numbers = itertools.count(-1, -1)
 
-    def start(self, order: Send, request: Request, leeway: Leeway) -> Try:
-        self.granted[order.number] = Try(self, order, request, leeway)
+    def start(self, order: Send, request: Request, leeway: Leeway, script: Hashable = None) -> Try:
+        """Send a request. `script` is the name under which `upstream` keeps its clients' connections."""
+        self.granted[order.number] = Try(self, order, request, leeway, script)
         return self.granted[order.number]
 
     def steer(self, steer: Steer) -> None:
@@ -247,7 +248,7 @@ class Sender:
 
     def __init__(self, disk: str, boot: str) -> None:
         self._disk, self._boot = disk, boot
-        self._upstream = Upstream(may_muffle=False)
+        self._upstream = Upstream(may_muffle=False, may_bind=False)
         self._lines: dict[str, Line] = {}
         self._numbers = itertools.count()
 

@@ -51,10 +51,13 @@ class Client:
             self.close()
         return sent_itself and portable
 
-    def close(self, hang_up: Callable[[str], None] = hang_up) -> None:  # The module may be gone at exit.
-        hang_up(self.name)
+    def close(self) -> None:
+        """Close its connections. A pool that is used again is another client, and gets none of them."""
+        name, self.name = self.name, str(next(_numbers))
+        hang_up(name)
 
-    __del__ = close
+    def __del__(self, hang_up: Callable[[str], None] = hang_up) -> None:  # The module may be gone at exit.
+        hang_up(self.name)
 
 
 def client_of(pool: Any) -> Client:

@@ -18,16 +18,17 @@ Wait = tuple[int, int, float]
 """Go on once this descriptor has one of these poll events, or at this monotonic time. Earlier does no harm."""
 
 Timeout = Callable[[], float | None]
+Way = tuple[str, http1.Server]  # From a client of the script.
 
 _NEVER = float("inf")
 _MOST_IDLE = 16
 
 
 class Sender:
-    """A pool of one connection to each server. It is for requests that may be sent twice."""
+    """A pool of one connection for each client and server. It is for requests that may be sent twice."""
 
     def __init__(self) -> None:
-        self._idle: dict[http1.Server, tuple[Any, float]] = {}  # Oldest first.
+        self._idle: dict[Way, tuple[Any, float]] = {}  # Oldest first.
 
     def send(self, key: str, request: Request, timeout: Timeout | None = None) -> Generator[Part | Wait, None, None]:
         """Every error ends the parts with a failure. Leaving early closes the connection.
@@ -39,7 +40,7 @@ class Sender:
         except ValueError as error:
             yield http1.unsendable(key, error)
             return
-        connection = self._take(server, request.keep_alive)
+        connection = self._take(way := (request.client, server), request.keep_alive)
         while True:
             reused = connection is not None
             if connection is None:
@@ -52,7 +53,7 @@ class Sender:
             try:
                 yield from _converse(connection, message, response, request, timeout or (lambda: request.read_timeout))
             finally:
-                self._keep(server, connection) if response.reusable else connection.close()
+                self._keep(way, connection) if response.reusable and request.client else connection.close()
             if not (reused and response.found_closed):
                 yield response.take()
                 return
@@ -63,8 +64,8 @@ class Sender:
         while self._idle:
             self._idle.popitem()[1][0].close()
 
-    def _take(self, server: http1.Server, keep_alive: float | None) -> Any:
-        connection, since = self._idle.pop(server, (None, 0.0))
+    def _take(self, way: Way, keep_alive: float | None) -> Any:
+        connection, since = self._idle.pop(way, (None, 0.0))
         trusted = min(http1.IDLE_SECONDS, _NEVER if keep_alive is None else keep_alive)
         if connection is None:
             return None
@@ -76,10 +77,10 @@ class Sender:
         connection.close()
         return None
 
-    def _keep(self, server: http1.Server, connection: Any) -> None:
-        if server in self._idle or len(self._idle) >= _MOST_IDLE:
-            self._idle.pop(server if server in self._idle else next(iter(self._idle)))[0].close()
-        self._idle[server] = connection, monotonic()
+    def _keep(self, way: Way, connection: Any) -> None:
+        if way in self._idle or len(self._idle) >= _MOST_IDLE:
+            self._idle.pop(way if way in self._idle else next(iter(self._idle)))[0].close()
+        self._idle[way] = connection, monotonic()
 
 
 def _awaited(error: OSError, events: int) -> int:

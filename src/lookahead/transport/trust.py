@@ -223,10 +223,18 @@ def trust_of(context: Any, more: list[Source] | None = None, verify: bool | None
     return Trust(stores, roots, verify, check_hostname, *settings, versions, ciphers, common_name)
 
 
+def _wrap_bio(context: ssl.SSLContext, incoming: ssl.MemoryBIO, *args: Any, **options: Any) -> ssl.SSLObject:
+    """Wrap as usual, and keep the `incoming` buffer at hand, for data that an event loop has left unread."""
+    tls = ssl.SSLContext.wrap_bio(context, incoming, *args, **options)
+    vars(tls)["incoming"] = incoming
+    return tls
+
+
 @functools.lru_cache(maxsize=64)
 def context_for(trust: Trust) -> ssl.SSLContext:
     """The gateway's context. Its own environment has no say in it."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    vars(context)["wrap_bio"] = functools.partial(_wrap_bio, context)
     context.set_alpn_protocols(["http/1.1"])
     context.check_hostname = trust.check_hostname and trust.verify
     context.hostname_checks_common_name = trust.common_name

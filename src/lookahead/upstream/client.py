@@ -9,10 +9,12 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
 from lookahead.core.messages import Failure, Part, Pull, Request
 from lookahead.transport import framing, http1
-from lookahead.upstream.connections import SAFE_IDLE_SECONDS, Connection, Pool
+from lookahead.upstream.connections import Connection
 from lookahead.upstream.deadlines import Contact
 from lookahead.upstream.dialer import Dialer, Unreached
+from lookahead.upstream.freshness import Freshness
 from lookahead.upstream.pacing import Response, Streams
+from lookahead.upstream.pool import SAFE_IDLE_SECONDS, Pool
 
 _CHALLENGES = (401, 407)
 _BOUND_SCHEMES = ("ntlm ", "negotiate ")  # These sign in a connection rather than a request.
@@ -26,8 +28,12 @@ def signs_in_connection(request: Request) -> bool:
 class Upstream:
     """Use it from one event loop."""
 
-    def __init__(self, may_muffle: bool = True) -> None:
-        """If it `may_muffle`, it reads each of many streams only once a batch, and so may see its end that late."""
+    def __init__(self, may_muffle: bool = True, may_bind: bool = True) -> None:
+        """If it `may_muffle`, it reads each of many streams only once a batch, and so may see its end that late.
+
+        Unless it `may_bind`, it closes a connection that is asked to sign in, since another node sends what follows.
+        """
+        self._may_bind, self._freshness = may_bind, Freshness()
         self.ready: Callable[[], Awaitable[None]] | None = None  # Awaited between connecting and sending.
         self.contact = Contact()
         self._pool, self._dialer, self._streams = Pool(), Dialer(self.contact), Streams(self.contact, may_muffle)
@@ -40,6 +46,7 @@ class Upstream:
         *,
         effect: bool = False,
         run: Hashable = None,
+        puller: Hashable = None,
         waited: float = 0.0,
         is_early: Callable[[], bool] = lambda: False,
         progressed: Callable[[], None] = lambda: None,
@@ -52,7 +59,8 @@ class Upstream:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
 
         A side effect goes on a connection of its own client's, and is never sent twice. A read is sent once more if a
-        shared connection turns out to have been closed. `run` stands for the attempt, until it is `release`d.
+        connection that has carried only reads turns out to have been closed. `run` stands for the attempt, until it is
+        `release`d. A `puller` takes its place for `pull`, and is released by itself.
         `progressed` is called while connecting or uploading gets on. `connected` is awaited before anything is written,
         and `wanted` before each try. `leaving` is called last of all. The request has `waited` for a quota.
         """
@@ -65,14 +73,17 @@ class Upstream:
         signs_in = signs_in_connection(request)
         if is_early() or waited > SAFE_IDLE_SECONDS:
             self._pool.bypass(server, (run, request.client))
-        connection = self._pool.take(server, owner, may_share=not (effect or signs_in), keep_alive=request.keep_alive)
+        earliest = self._freshness.earliest(run, key, request, is_early(), time.monotonic())
+        connection = self._pool.take_own(server, owner, must_be_bound=effect or signs_in) if owner else None
+        if not (connection or effect or signs_in):
+            connection = self._pool.borrow(server, run, earliest, request.keep_alive)
         while True:
             is_reused = connection is not None
             if connection is None:
                 port = self._pool.port(server)
                 try:
                     connection = await self._dialer.connect(
-                        server, request, functools.partial(Connection, port), is_early, progressed
+                        server, request, functools.partial(Connection, port), earliest, is_early, progressed
                     )
                 except Unreached as unreached:
                     yield http1.failed(key, unreached.failure)
@@ -104,13 +115,14 @@ class Upstream:
                     connection.close()
                 raise
             if framing.is_cut_for_size(part):
-                self._let_pass(run, key, connection, response)
+                self._let_pass(puller or run, key, connection, response)
                 break
-            may_resend = is_reused and response.found_closed and not (effect or connection.owner)
+            may_resend = is_reused and response.found_closed and not (effect or connection.is_bound)
             connection.has_signed_in |= signs_in or bool(response.head and response.head.status in _CHALLENGES)
-            if effect or connection.has_signed_in:
-                connection.owner = owner
-            if response.reusable and connection.has_sent_all() and (owner or not (effect or connection.has_signed_in)):
+            connection.is_bound |= effect or connection.has_signed_in
+            connection.owner = owner or connection.owner
+            may_keep = not connection.is_bound or (owner and self._may_bind)
+            if response.reusable and connection.has_sent_all() and may_keep:
                 self._pool.keep(server, connection, request.keep_alive)
             elif part.failure or response.reusable or not (response.head and response.head.version):
                 connection.close()
@@ -146,8 +158,8 @@ class Upstream:
             return False
 
     def close(self) -> None:
-        """Close the idle connections that no client owns."""
-        self._pool.close_shared()
+        """Close the idle connections that are bound to no client."""
+        self._pool.close_unbound()
 
     def _let_pass(self, run: Hashable, key: str, connection: Connection, response: Response) -> None:
         if earlier := self._passing.get((run, key)):

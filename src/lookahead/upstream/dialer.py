@@ -1,7 +1,7 @@
 """Opens connections as the script's library would, and lets needed calls go first.
 
 A burst of guesses would otherwise fill the resolver's threads, and then the CPU with TLS handshakes. So a host is
-looked up once for all who ask at about the same time, and guesses take turns at what is left.
+looked up once for all who may share the answer, and guesses take turns at what is left.
 """
 
 from __future__ import annotations
@@ -10,11 +10,12 @@ import asyncio
 import errno
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from lookahead.core.addresses import CLOSED_TO_TEAMS, is_open_to_teams
 from lookahead.core.messages import Failure, Request
@@ -40,10 +41,15 @@ class Unreached(Exception):
         self.failure = failure
 
 
+class Lookup(NamedTuple):
+    began: float
+    found: asyncio.Future[list[Any]]
+
+
 class Dialer:
     def __init__(self, contact: deadlines.Contact) -> None:
         self._contact = contact
-        self._lookups: dict[tuple[str, int], asyncio.Future[list[Any]]] = {}
+        self._lookups: dict[tuple[str, int], Lookup] = {}
         self._looking = 0
         self._threads: ThreadPoolExecutor | None = None
         self._next_handshake = 0.0
@@ -52,20 +58,25 @@ class Dialer:
         self,
         server: Server,
         request: Request,
-        protocol: Callable[[], P],
+        protocol: Callable[[float], P],
+        earliest: float,
         is_early: Callable[[], bool],
         progressed: Callable[[], None],
     ) -> P:
-        """Raises `Unreached`. That this process is short of descriptors is no error of the script's, so it waits."""
+        """Connect to an address that was looked up no sooner than `earliest`, or raise `Unreached`.
+
+        `protocol` is given the time of that lookup. That this process is short of descriptors is no error of the
+        script's, so it waits.
+        """
         for _ in range(_ROOM_TRIES):
             try:
-                addresses = await self._look_up(server, is_early)
+                began, addresses = await self._look_up(server, earliest, is_early)
                 if server.trust:
                     await self._await_handshake(is_early)
                 progressed()
                 limit = partial(deadlines.timeout, self._contact, request.connect_timeout)
                 connection = await _reach(server, addresses, request.stagger, limit, progressed)
-                return await _secure(connection, server, limit, protocol)
+                return await _secure(connection, server, limit, partial(protocol, began))
             except (OSError, ValueError) as error:
                 self._lookups.pop(server[:2], None)
                 if getattr(error, "errno", None) not in _OUT_OF_ROOM or failures.is_tls(error):
@@ -74,24 +85,30 @@ class Dialer:
             progressed()
         raise Unreached(Failure("ours", "the gateway has no room for another connection"))
 
-    async def _look_up(self, server: Server, is_early: Callable[[], bool]) -> list[Address]:
-        name = server[:2]
+    async def _look_up(
+        self, server: Server, earliest: float, is_early: Callable[[], bool]
+    ) -> tuple[float, list[Address]]:
+        name, began = server[:2], time.monotonic()
         try:
             found = socket.getaddrinfo(*name, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
         except socket.gaierror:
-            while name not in self._lookups and self._looking >= _EARLY_LOOKUPS and is_early():
-                await asyncio.sleep(_RECHECK_SECONDS)
-            found = await asyncio.shield(self._lookups.get(name) or self._begin_lookup(name))
-        return [(family, address) for family, _, _, _, address in found]
+            while not (lookup := self._lookups.get(name)) or lookup.began < earliest:
+                if self._looking >= _EARLY_LOOKUPS and is_early():
+                    await asyncio.sleep(_RECHECK_SECONDS)
+                else:
+                    self._begin_lookup(name)
+            began, found = lookup.began, await asyncio.shield(lookup.found)
+        return began, [(family, address) for family, _, _, _, address in found]
 
-    def _begin_lookup(self, name: tuple[str, int]) -> asyncio.Future[list[Any]]:
-        loop = asyncio.get_running_loop()
+    def _begin_lookup(self, name: tuple[str, int]) -> None:
+        loop, began = asyncio.get_running_loop(), time.monotonic()
         self._threads = self._threads or ThreadPoolExecutor(_LOOKUPS, "resolver")  # uvloop's own does two at a time.
-        lookup = self._lookups[name] = loop.run_in_executor(self._threads, socket.getaddrinfo, *name, 0, 1)
+        lookup = loop.run_in_executor(self._threads, socket.getaddrinfo, *name, 0, 1)
+        self._lookups[name] = entry = Lookup(began, lookup)
         self._looking += 1
 
         def forget() -> None:
-            if self._lookups.get(name) is lookup:
+            if self._lookups.get(name) is entry:
                 del self._lookups[name]
 
         def ended(_: object) -> None:
@@ -99,7 +116,6 @@ class Dialer:
             loop.call_later(0 if lookup.cancelled() or lookup.exception() else _CACHE_SECONDS, forget)
 
         lookup.add_done_callback(ended)
-        return lookup
 
     async def _await_handshake(self, is_early: Callable[[], bool]) -> None:
         if not is_early():

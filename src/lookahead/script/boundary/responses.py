@@ -457,7 +457,7 @@ class Response:
                 if part := fetch.whole():
                     return self._inbox.append(part)
                 need = need._replace(sent=fetch.started)
-            elif relayed and need.effect:
+            elif relayed:
                 self._note_owner()
             with self._lock:
                 if not self._is_given_up:
@@ -592,7 +592,7 @@ class Response:
             )
 
     def _note_owner(self) -> None:
-        """The gateway may now keep a connection for this client alone."""
+        """A node may now keep a connection for this client alone."""
         if name := self._request.client:
             clients.on_close[name] = partial(_tell_closed, self._parts, name)
 
