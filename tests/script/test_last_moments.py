@@ -55,23 +55,37 @@ def lines_after_resume(attempts):
 
 @pytest.mark.parametrize("by", ["SIGINT", "error"])
 @pytest.mark.parametrize("name", LOGS)
-def test_the_lines_of_a_clean_up_are_taken_back(attempts, name, by):
+def test_the_lines_of_a_clean_up_stay_in_a_log_and_are_taken_back_from_other_files(attempts, name, by):
     stopped(attempts, LOGS[name] + CLEANS_UP, by)
-    assert lines_after_resume(attempts) == ["begun", "on", "did 2", "bye"]
+    last_lines = [] if name == "a plain file" else ["did 1", "bye"]
+    assert lines_after_resume(attempts) == ["begun", *last_lines, "on", "did 2", "bye"]
 
 
 def test_earlier_lines_stay_though_replay_would_log_others(attempts):
     stopped(attempts, f"{LOGS['a handler']}, beside_a_thread(), BY and say('only once'){CLEANS_UP}", "SIGINT")
-    assert lines_after_resume(attempts) == ["only once", "begun", "on", "did 2", "bye"]
+    assert lines_after_resume(attempts) == ["only once", "begun", "did 1", "bye", "on", "did 2", "bye"]
 
 
-def test_a_clean_ups_lines_among_those_of_others_park_the_run(attempts):
+def test_a_clean_ups_lines_among_those_of_others_need_no_park(attempts):
     stopped(attempts, LOGS["a handler"] + CLEANS_UP, "SIGINT")
     with open(attempts.cwd / "log", "a") as file:
         file.write("theirs\n")
-    assert "logged as it stopped" in attempts.park()
-    assert attempts.settle("--not-done").code == 0
-    assert (attempts.cwd / "log").read_text().startswith("begun\ndid 1\nbye\ntheirs\non\ndid 2\n")
+    assert lines_after_resume(attempts) == ["begun", "did 1", "bye", "theirs", "on", "did 2", "bye"]
+
+
+def test_a_log_keeps_the_traceback_of_each_stop(attempts):
+    source = """
+try:
+    say("begun"), tool(note)(1), stop(), say("on")
+except BaseException as error:
+    log.exception(type(error).__name__)
+    raise
+"""
+    stopped(attempts, LOGS["a handler"] + source, "error")
+    assert attempts.run(env={"BY": "SIGINT"}).code == CODES["SIGINT"]
+    lines, heading = lines_after_resume(attempts), "Traceback (most recent call last):"
+    stops = [line for name in ("AssertionError", "KeyboardInterrupt") for line in (name, heading, name)]
+    assert [line for line in lines if not line.startswith(" ")] == ["begun", *stops, "on"]
 
 
 AS_EARLIER_RELEASES = "\nsys.modules['lookahead.script.files.cleanups'].CleanUp.may_be_stopping = False"

@@ -1,7 +1,6 @@
-"""Takes back the lines that `logging` appended as a local script stopped, as is done for the rest of a clean-up.
+"""Finds the lines that `logging` appended as a local script stopped, such as why it failed.
 
-Other files are cut where they differ from what replay writes. A log may differ anywhere, by a process id or a library's
-line, so the run notes where its last lines begin.
+They stay in the log. The run notes where they begin, so that a resume does not leave out a later, equal line for one.
 """
 
 from __future__ import annotations
@@ -26,7 +25,8 @@ class LastLines:
 
     def __init__(self, recorder: Recorder) -> None:
         self._recorder = recorder
-        self._earlier = {note.inode: note for note in recorder.earlier.of(notes.LAST_LINES)}
+        self._earlier = list(recorder.earlier.of(notes.LAST_LINES))
+        self.texts: dict[str, bytes] = {}  # By path, until replay has added a new line there.
         # Where they begin, how many bytes the script has added since, and how many steps it had made by then.
         self._tails: dict[int, tuple[int, int, int]] = {}
 
@@ -57,17 +57,11 @@ class LastLines:
         if handle.is_log and handle.appends and not self._recorder.home.is_fresh:
             self._recorder.add(notes.LAST_LINES, *stamp, *self._tails.get(stamp[0], (0, 0, 0))[:2])
 
-    def take_back(self, handle: Handle) -> None:
-        """Replay is about to go on with a log that a clean-up had closed."""
-        note, now = self._earlier.pop(handle.inode, None), raw.stamp(raw.status(handle.path))
-        if not (note and note.own and now[:1] == (note.inode,) and handle.size < note.size <= now[1]):
-            return
-        if now[1:] == (note.start + note.own, note.time):
-            raw.truncate(handle.path, max(note.start, handle.size))
-        else:
-            self._recorder.refuse(f"leave in {handle.path}, among others' lines, what the run logged as it stopped")
-        self._recorder.add(notes.LAST_LINES, *now, 0, 0)
-        self._recorder.flush()
+    def find(self, handle: Handle) -> None:
+        """Read those that a log has past the point at which replay is about to go on with it."""
+        ends = (note for note in self._earlier if note.inode == handle.inode and note.own and handle.size < note.size)
+        spans = {(max(note.start, handle.size), note.size) for note in ends}
+        self.texts[handle.path] = b"".join(data for span in spans for data in raw.read_file(handle.path, *span))
 
 
 def _is_handling_error(thread: int) -> bool:
