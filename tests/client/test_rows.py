@@ -1,5 +1,7 @@
 """A batch's rows, as files hold them, and its errors in groups."""
 
+import json
+
 import pytest
 
 from lookahead.client import failures, rows
@@ -111,6 +113,110 @@ def test_one_bare_unit_or_one_sum_is_refused(tmp_path, text):
         filled(tmp_path, "r.csv", f"city,days,note\n{text}", "{city}")
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "What is 2 + 2?,3,4,B\nWhat is 3 * 3?,9,6,A\nWhat is 8 / 2?,2,4,C",
+        "What is 2 + 2?,4,4\nWho wrote Emma?,1,2",
+        "Explain tides briefly\nWhy is the sky blue at noon?",
+        "Oslo\nLima\nKansas City",
+        "apple,red\npear,green",
+        "1,Oslo\n2,Lima",
+        "a@example.com\nb@example.com",
+        "T-100,question,2024-01-01\nT-101,question,2024-01-02",
+        "東京\n大阪",
+        "Oslo",
+    ],
+)
+def test_a_first_row_that_may_be_data_is_not_dropped(tmp_path, text):
+    with pytest.raises(UsageError, match="may be data and not the columns' names"):
+        filled(tmp_path, "r.csv", text)
+    first = text.partition("\n")[0].partition(",")[0]
+    found = rows.read(tmp_path / "r.csv", ("{1}",), "csv-no-header")
+    assert len(found) == len(text.splitlines()) and found[0].args == {0: first}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "City\nOslo\nLima",
+        "Name,Ort\nAnna,Bonn\nUwe,Kiel",
+        "fruit\nApple\nPear",
+        "Frage\nWas ist das?\nWer war da?",
+        "Ort,Tage\nBonn,1\nKiel,2",
+        "0,1\nOslo,5\nLima,7",
+        "Timestamp,What is your name?\n2024-01-01,Anna\n2024-01-02,Uwe",
+    ],
+)
+def test_a_header_that_stands_out_needs_no_word(tmp_path, text):
+    assert len(filled(tmp_path, "r.csv", text)) == 2
+
+
+def test_the_format_says_whether_there_is_a_header(tmp_path):
+    (path := tmp_path / "r.csv").write_text("Ort;Land\nBonn;Hessen\n")
+    assert [row.args[0] for row in rows.read(path, ("{}",), "csv-header")] == ['{"Ort": "Bonn", "Land": "Hessen"}']
+    found = rows.read(path, ("{}",), "csv-no-header")
+    assert [row.args[0] for row in found] == ['["Ort", "Land"]', '["Bonn", "Hessen"]']
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("r.jsonl", '[{"q": 1}, {"q": 2}]'),
+        ("r.jsonl", '["Oslo", "Lima"]'),
+        ("r.jsonl", '{"q": {"0": 1, "1": 2}, "a": {"0": 3, "1": 4}}'),
+        ("r.jsonl", '{"q": [1, 2], "a": [3, 4]}'),
+        ("r.jsonl", '{"version": 1, "data": [{"q": 1}, {"q": 2}]}'),
+        ("r.jsonl", '{"questions": ["a", "b"]}'),
+        ("r.YML", "- a\n- b\n"),
+        ("r.txt", "- q: 1\r\n  a: 2\r\n"),
+        ("r.txt", "cases:\n  - a\n"),
+        ("r.txt", '[\n  {"q": 1},\n  {"q": 2}\n]'),
+        ("r.txt", '["Oslo", "Lima"]'),
+        ("r", '<?xml version="1.0"?>\n<rows/>'),
+        ("r.txt", "| q | a |\n|---|---|\n| 1 | 2 |\n"),
+    ],
+)
+def test_a_whole_document_is_not_run_as_rows(tmp_path, name, text):
+    with pytest.raises(UsageError, match=r"seems to (be one .* document|hold a whole table)"):
+        filled(tmp_path, name, text)
+    assert rows.read(tmp_path / name, ("{}",), "lines")
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("r.jsonl", '{"messages": [{"role": "system"}, {"role": "user"}]}'),
+        ("r.jsonl", '{"q": "a", "choices": [1, 2]}'),
+        ("r.jsonl", "[1, 2]\n[3, 4]"),
+        ("r.txt", '{"q": 1}\n{"q": 2}'),
+        ("r.txt", "- milk\n- eggs"),
+        ("r.txt", "Q: why?\nQ: how?"),
+    ],
+)
+def test_rows_with_some_structure_are_no_document(tmp_path, name, text):
+    assert filled(tmp_path, name, text) == [[line] for line in text.splitlines()]
+
+
+def test_what_python_writes_is_read_and_stored_as_valid_json(tmp_path):
+    given = [{"q": "a", "score": float("nan"), "source": "cut \ud83d"}, {"q": "b", "score": float("inf")}]
+    (path := tmp_path / "r.jsonl").write_text("\n".join(map(json.dumps, given)))
+    for each in path, given:
+        found = rows.read(each, ("{q} {score}",))
+        assert [row.args[0] for row in found] == ["a NaN", "b Infinity"]
+        assert json.loads(found[0].text.encode()) == given[0] | {"score": None}
+
+
+@pytest.mark.parametrize("rest", ["", "sort,4,q3\n"])
+def test_a_task_named_sum_is_data(tmp_path, rest):
+    assert filled(tmp_path, "r.csv", f"task,id,q\nsort,1,q0\ncount,2,q1\nsum,3,q2\n{rest}", "{q}")[2] == ["q2"]
+
+
+def test_a_subtotal_is_refused(tmp_path):
+    with pytest.raises(UsageError, match=r"row 3 .* a row of totals"):
+        filled(tmp_path, "r.csv", "city,days\nOslo,4\nLima,2\nSubtotal,6\nRome,1\n", "{city}")
+
+
 def test_joined_files_give_the_rows_of_each(tmp_path):
     assert filled(tmp_path, "r.txt", "\ufeffOslo\n\ufeffLima\n") == [["Oslo"], ["Lima"]]
 
@@ -130,7 +236,7 @@ def test_other_braces_stay(tmp_path):
         ("r.jsonl", '{"city": 1}\n\n{"city": 2\n', r"row 2 \(line 3\) of .* is not valid JSON"),
         ("r.jsonl", '{"city": 1}\n{"town": 2}\n', "row 2 of .* has no column 'city': it has 'town'"),
         ("r.jsonl", '{"city": "a\\u0000"}', "row 1 of .* has a NUL"),
-        ("r.jsonl", '{"city": "\\ud800"}', "row 1 of .* is not valid JSON"),
+        ("r.jsonl", '{"city": "\\ud800"}', "row 1 of .* has half of a character"),
         ("r.jsonl", '{"city": "%s"}' % ("x" * (1 << 20)), "row 1 of .* is too long"),
         ("r.csv", "citty\nOslo\n", r"row 1 \(line 2\) of .* did you mean {citty}"),
         ("r.json", '[{"city": "Oslo"}]', "give --format jsonl"),
@@ -184,3 +290,11 @@ def test_a_table_is_not_taken_for_its_columns_names():
         rows.read(table, ("{}",))
     for each in table["city"], table.to_dict("records"):
         assert len(rows.read(each, ("{}",))) == 2
+
+
+@pytest.mark.processes
+def test_a_row_reaches_a_local_script_as_a_shell_would_pass_it_under_an_ascii_locale(scripts):
+    (scripts.folder / "names.txt").write_bytes("Zoë\n".encode())
+    script, locale = scripts.write("import sys\nprint(sys.argv[1])"), {"PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    done = scripts.cli("run", "--each", scripts.folder / "names.txt", script, env=locale | {"LC_ALL": "C"})
+    assert (done.code, done.stdout) == (0, "Zoë\n")

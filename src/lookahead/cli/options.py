@@ -38,7 +38,7 @@ _SHARED = (
     click.option("--batch", "name", metavar="NAME", help="With --each: name the batch, so that it is safe to repeat."),
     click.option(
         "--format",
-        type=click.Choice(("jsonl", "csv", "lines")),
+        type=click.Choice(("jsonl", "csv", "csv-header", "csv-no-header", "lines")),
         help="With --each: how to read FILE.  [default: by its suffix, else lines]",
     ),
     click.option("--max-live", type=int, metavar="N", help="With --each: the most runs at once."),

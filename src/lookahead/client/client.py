@@ -657,6 +657,7 @@ def _job(
         priority=priority,
         project=shipment.project,
         search_path=shipment.search_path,
+        left_out=shipment.left_out,
         callback=_texts(callback or ()),
     )
 

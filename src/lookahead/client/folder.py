@@ -10,7 +10,7 @@ import stat
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from lookahead.client import ignores, parts, projects
+from lookahead.client import ignores, left_out, parts, projects
 from lookahead.client.stdin_use import reads_stdin
 from lookahead.core import bundle
 from lookahead.core.api import Refused
@@ -41,6 +41,7 @@ class Shipment(NamedTuple):
     remark: str = ""  # What the user should know about what was chosen.
     bulk: parts.Bulk = parts.Bulk()
     content: str = ""  # The hash of all its files, without their times.
+    left_out: tuple[str, ...] = ()  # As in `Job`.
 
     def __repr__(self) -> str:
         return f"<Shipment of {self.script}, {len(self.entries)} files>"
@@ -102,22 +103,27 @@ def pack(
     remark = ""
     for layout in preferred:
         try:
-            return _pack(layout, private, salt, as_0_2_0, (MAX_FILES, MAX_CONTENT))
+            return _pack(layout, private, salt, as_0_2_0, args, (MAX_FILES, MAX_CONTENT))
         except UsageError as error:
             remark = f"only the script's own folder is shipped, and not its project: {error}"
-    shipment = _pack(last, private, salt, as_0_2_0, (MAX_SHIPPED_FILES, MAX_SHIPPED_BYTES))
+    shipment = _pack(last, private, salt, as_0_2_0, args, (MAX_SHIPPED_FILES, MAX_SHIPPED_BYTES))
     return shipment._replace(remark=remark or shipment.remark)
 
 
 def _pack(
-    layout: projects.Layout, private: Collection[str], salt: bytes, as_0_2_0: bool, most: tuple[int, int]
+    layout: projects.Layout,
+    private: Collection[str],
+    salt: bytes,
+    as_0_2_0: bool,
+    args: Sequence[str],
+    most: tuple[int, int],
 ) -> Shipment:
     """`most` is how many files and bytes it may have."""
     root, name = layout.root, layout.script
     script, own = os.path.join(root, name), os.fsencode(name)
     try:
-        found, size = [], 0
-        for path, status in _Walk(script, private).everything(root, as_0_2_0):
+        found, size, walk = [], 0, _Walk(script, private)
+        for path, status in walk.everything(root, as_0_2_0):
             found.append((path, status))
             size += status.st_size if stat.S_ISREG(status.st_mode) else 0
             if len(found) > most[0] or size > most[1]:
@@ -142,7 +148,11 @@ def _pack(
     is_below = layout.project == "." and here.startswith(root + "/")
     remark = f"the run starts in {root}, the top of its project, and not in {here}" if is_below else ""
     content = bundle.hash_of(bundle.serialise((it._replace(modified=0) for it in entries), salt, bulk.hashes))
-    return Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk, content)
+    shipment = Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk, content)
+    if not walk.ignored_by_git:
+        return shipment
+    text = "\n".join([*(os.fsdecode(entry.data or b"") for entry in code), *args, ""])
+    return shipment._replace(left_out=left_out.names(root, walk.ignored_by_git, entries, text))
 
 
 def _as_code(root: str, entry: Entry) -> Entry:
@@ -189,6 +199,7 @@ class _Walk:
         self._script = script
         self._private = {_inode(os.stat(path)) for path in private if os.path.exists(path)}
         self._links: list[tuple[str, _Place]] | None = []  # Put off until it is known what else is shipped.
+        self.ignored_by_git: list[str] = []
 
     def everything(self, root: str, as_0_2_0: bool) -> Iterator[tuple[str, os.stat_result]]:
         shipped = {root}
@@ -239,7 +250,12 @@ class _Walk:
         is_wanted = path in place.tracked or (is_folder and ignores.reaches_into(place.ours, path))
         if is_wanted and ignores.verdict(place.ours, path, is_folder) is None:
             return False
-        return path != self._script and place.is_ignored(path, is_folder)
+        if path == self._script or not place.is_ignored(path, is_folder):
+            return False
+        is_meant = any(ignores.verdict(place.ours, one, is_folder) is not None for one in (path, f"{path}/*"))
+        if not (is_meant or (is_folder and _is_installation(path))):
+            self.ignored_by_git.append(path)
+        return True
 
 
 def _check_pointers(root: str, entries: tuple[Entry, ...]) -> None:

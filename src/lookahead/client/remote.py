@@ -146,7 +146,7 @@ class Remote:
     ) -> object:
         """Ask with a job that stands for this code between the other arguments. The code is uploaded if need be."""
         job = code and Job(code.hash, code.script, code=code.code, project=code.project, search_path=code.search_path)
-        job = job._replace(content=code.content) if job and code else None
+        job = job._replace(content=code.content, left_out=code.left_out) if job and code else None
         try:
             return self._gateways.ask(name, *first, job, *last)
         except NoBundle:

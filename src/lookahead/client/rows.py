@@ -11,20 +11,20 @@ import unicodedata
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
-
-from lookahead.client import tables
+from lookahead.client import documents, headers, tables
 from lookahead.core.errors import UsageError, likeliest
 from lookahead.core.job import MAX_ARGUMENTS, MIB
 from lookahead.store.batches import MAX_ROWS, Input
 
-FORMATS = ("jsonl", "csv", "lines")
+FORMATS = ("jsonl", "csv", "csv-header", "csv-no-header", "lines")
 _BY_SUFFIX = {".jsonl": "jsonl", ".ndjson": "jsonl", ".csv": "csv", ".tsv": "csv"}
 _PLACEHOLDER = re.compile(r"\{\{([^{}]*)\}\}|\{([^{}]*)\}")
 # Braces around this are the argument's own, as in JSON. A prefixed name, such as dc:title, is a column's.
 _NOT_A_NAME = re.compile(r""""|(?<!\w)'|^\s+$|^(?![A-Za-z_]\w*:[A-Za-z_][\w-]*$)[^:]*:""")
 _NOT_UTF8 = re.compile("[\ud800-\udfff]")
-_FIELDS = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_BETWEEN_VALUES = re.compile(r"[\s:,]*")
+_JSON = json.JSONDecoder()
+_FIRST_LINES = 20  # These show whether a file is a document.
 
 
 class _Row(NamedTuple):
@@ -79,23 +79,39 @@ def read(
         raise UsageError(
             f"if {path} has a value on each line, give --format jsonl. `jq -c '.[]'` makes that of an array"
         )
-    form = form or _BY_SUFFIX.get(suffix, "lines")
+    form = form or _BY_SUFFIX.get(suffix)
     try:
         source, name = (0, "standard input") if path == "-" else (path, path)
         with open(source, encoding="utf-8-sig", errors="surrogateescape", newline="", closefd=path != "-") as file:
-            return _read(file, name, form, template, suffix == ".tsv")
+            first = list(itertools.islice(file, _FIRST_LINES))
+            if form is None and (kind := documents.kind_of_text(path, first)):
+                raise UsageError(
+                    f"nothing was started, since {name} seems to be one {kind} document: convert it to JSON Lines, "
+                    "or if each of its lines is a row, give --format lines"
+                )
+            inputs = _read(itertools.chain(first, file), name, form or "lines", template, suffix == ".tsv")
     except OSError as error:
         raise UsageError(f"cannot read the rows in {path}: {error.strerror}") from None
+    if form == "jsonl" and len(inputs) == 1 and documents.holds_rows(json.loads(inputs[0].text)):
+        raise UsageError(
+            f"nothing was started, since the one line of {name} seems to hold a whole table: write a row on each line, "
+            "as `jq -c '.[]'` or pandas' `to_json(orient='records', lines=True)` does. One run needs no --each"
+        )
+    return inputs
 
 
 def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...], is_tsv: bool = False) -> list[Input]:
     lines, inputs = _Lines(source), list[Input]()
     places = {place: word for place, word in enumerate(template) if _PLACEHOLDER.search(word)}
-    if form == "csv":
+    if form.startswith("csv"):
         sample, names = list(itertools.islice(source, MAX_ROWS + 2)), _names_in(template)
         lines = _Lines(itertools.chain(sample, source))
-        reading = tables.choose(sample, name, is_tsv, any(names))
-        rows = _csv_rows(lines, reading, names, sample)
+        reading = tables.choose(sample, name, is_tsv, any(names) or form == "csv-no-header")
+        if form == "csv-no-header":
+            rows = _numbered_rows(reading.records(lines))
+        else:
+            is_sure = form == "csv-header" or any(name and not name.isdecimal() for name in names)
+            rows = _csv_rows(lines, reading, names, sample, None if is_sure else name)
     else:
         rows = _json_rows(lines) if form == "jsonl" else _plain_rows(lines)
     try:
@@ -105,15 +121,20 @@ def _read(source: Iterable[str], name: str, form: str, template: tuple[str, ...]
                 raise _Bad(f"is too long, at over {MAX_ARGUMENTS / 2 / MIB} MiB: put its data in a file, and name that")
             if any("\0" in word for word in args.values()):
                 raise _Bad("has a NUL character, which no argument can hold")
+            if any(_NOT_UTF8.search(args[place]) and not _NOT_UTF8.search(word) for place, word in places.items()):
+                raise _Bad("has half of a character, as text that was cut inside an emoji does: remove that \\u escape")
             if len(inputs) == MAX_ROWS:
                 raise _Bad("is one too many: split the file into several batches")
             inputs.append(Input(row.json, args))
-    except _Bad as bad:
+    except (_Bad, csv.Error) as error:
+        bad = str(error)
+        if isinstance(error, csv.Error):
+            bad = f"is not valid CSV ({error}): close each quote, and write one inside a field twice"
         number = len(inputs) + 1
         where = f"row {number}" + (f" (line {lines.number})" if lines.number > number else "")
         raise UsageError(f"nothing was started, since {where} of {name} {bad}") from None
     if not inputs:
-        raise UsageError(f"{name} has no rows" + (" below its header" if form == "csv" else ""))
+        raise UsageError(f"{name} has no rows" + (" below its header" if form in ("csv", "csv-header") else ""))
     return inputs
 
 
@@ -155,58 +176,89 @@ def _plain_rows(lines: Iterable[str]) -> Iterator[_Row]:
 
 def _as_json(value: object) -> str:
     try:
-        return json.dumps(value, ensure_ascii=False, allow_nan=False)
+        return _dumped(value)
     except (TypeError, ValueError) as error:
         raise _Bad(f"cannot be written as JSON: {error}") from None
+
+
+def _dumped(value: object) -> str:
+    """Return JSON in which only half characters, which UTF-8 cannot hold, are escaped."""
+    return json.dumps(value, ensure_ascii=False).encode(errors="backslashreplace").decode()
 
 
 def _json_rows(lines: Iterable[str]) -> Iterator[_Row]:
     """Text is filled in without its quotes, and any other value as it is written."""
     for line in lines:
         if text := line.strip():
+            odd_numbers: list[str] = []  # Python writes `NaN`, which the readers of a batch's results would refuse.
             try:
-                json.loads(text)
-                fields = _FIELDS.decode(text) if text[0] == "{" else {}
-                yield _Row(text, _unquoted(text), {name: _unquoted(str(raw, "utf-8")) for name, raw in fields.items()})
-            except (ValueError, RecursionError, msgspec.DecodeError) as error:
+                value = json.loads(text, parse_constant=odd_numbers.append)
+            except (ValueError, RecursionError) as error:
                 reason = f"{error.msg}, at column {error.colno}" if isinstance(error, json.JSONDecodeError) else error
                 raise _Bad(f"is not valid JSON ({reason}): write one whole value on each line") from None
+            fields = dict(_fields_of(text)) if isinstance(value, dict) else {}
+            yield _Row(_dumped(value) if odd_numbers else text, value if isinstance(value, str) else text, fields)
 
 
-def _unquoted(text: str) -> str:
-    return msgspec.json.decode(text, type=str) if text[0] == '"' else text
+def _fields_of(text: str) -> Iterator[tuple[str, str]]:
+    """Yield the names and values of a valid JSON object."""
+
+    def after(place: int) -> int:
+        return gap.end() if (gap := _BETWEEN_VALUES.match(text, place)) else place
+
+    start = after(1)
+    while text[start] != "}":
+        name, end = _JSON.raw_decode(text, start)
+        value, end = _JSON.raw_decode(text, start := after(end))
+        yield name, value if isinstance(value, str) else text[start:end]
+        start = after(end)
+
+
+def _numbered_rows(records: Iterable[list[str]]) -> Iterator[_Row]:
+    """Read a table with no header. `{1}` is its first column, and `{}` the row as a JSON array, or its one value."""
+    width = 0
+    for cells in records:
+        if len(cells) != (width := width or len(cells)):
+            raise _Bad(f"has {len(cells)} fields, and the first has {width}: put quotes around any with a delimiter")
+        text = _dumped(cells if cells[1:] else cells[0])
+        yield _Row(text, text if cells[1:] else cells[0], {str(place): cell for place, cell in enumerate(cells, 1)})
 
 
 def _csv_rows(
-    lines: Iterable[str], reading: tables.Reading, names: Collection[str], sample: list[str]
+    lines: Iterable[str], reading: tables.Reading, names: Collection[str], sample: list[str], unsure: str | None
 ) -> Iterator[_Row]:
     """The first row names the columns. `{}` is the row as a JSON object, or its one value if it has one column.
 
-    `names` are those in the arguments' placeholders. `sample` has the same lines, to look ahead in.
+    `names` are those in the arguments' placeholders. `sample` has the same lines, to look ahead in. `unsure` is the
+    file's name, if only its rows can show that it has a header.
     """
     records, below_first, count = reading.records(lines), reading.below_first(sample), reading.count(sample)
-    try:
-        header = [name.strip() for name in next(records, [])]
-        if twice := [name for name in header if name and header.count(name) > 1]:
-            raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")
-        above: list[list[str]] = []
-        for cells in records:
-            if kind := tables.what_else(cells, header, above, below_first, len(above) + 2 == count):
-                raise _Bad(f"seems to be {kind}: remove it, or if it is data, convert the file to JSON Lines")
-            above.append(cells)
-            # The first column may have no name, as pandas writes its index.
-            unnamed = (cell for name, cell in zip(header[1:], cells[1:], strict=False) if not name)
-            if len(cells) != len(header) or any(unnamed):
-                raise _Bad(
-                    f"has {len(cells)} fields, and the header names {sum(map(bool, header))}: begin the file with the "
-                    f"columns' names, and put quotes around any field that holds a {reading.delimiter!r}"
-                    + f", or write {{{header[0]}}} if that is its only column"
-                    * (len(header) == 1 and not any(names))
-                )
-            if not header[0] and cells[0] and not cells[0].isdecimal() and "" in names:
-                raise _Bad(f"has {cells[0][:50]!r} in a column with no name: name that column in the header")
-            fields = {name: cell for name, cell in zip(header, cells, strict=True) if name}
-            text = json.dumps(fields, ensure_ascii=False)
-            yield _Row(text, text if len(fields) != 1 else "".join(fields.values()), fields)
-    except csv.Error as error:
-        raise _Bad(f"is not valid CSV ({error}): close each quote, and write one inside a field twice") from None
+    header = [name.strip() for name in next(records, [])]
+    twice = [name for name in header if name and header.count(name) > 1]
+    above: list[list[str]] = []
+    since = 0  # The rows from here on may add up to a subtotal.
+    for cells in () if twice else records:
+        if kind := tables.what_else(cells, header, above, since, below_first, len(above) + 2 == count):
+            raise _Bad(f"seems to be {kind}: remove it, or if it is data, convert the file to JSON Lines")
+        above.append(cells)
+        since = len(above) if tables.is_labelled_total(cells) else since
+        # The first column may have no name, as pandas writes its index.
+        unnamed = (cell for name, cell in zip(header[1:], cells[1:], strict=False) if not name)
+        if len(cells) != len(header) or any(unnamed):
+            raise _Bad(
+                f"has {len(cells)} fields, and the header names {sum(map(bool, header))}: begin the file with the "
+                f"columns' names, and put quotes around any field that holds a {reading.delimiter!r}"
+                + f", or write {{{header[0]}}} if that is its only column" * (len(header) == 1 and not any(names))
+            )
+        if not header[0] and cells[0] and not cells[0].isdecimal() and "" in names:
+            raise _Bad(f"has {cells[0][:50]!r} in a column with no name: name that column in the header")
+        fields = {name: cell for name, cell in zip(header, cells, strict=True) if name}
+        text = json.dumps(fields, ensure_ascii=False)
+        yield _Row(text, text if len(fields) != 1 else "".join(fields.values()), fields)
+    if unsure and header and not headers.names_columns(header, above[:1000] or below_first):
+        raise UsageError(
+            f"nothing was started, since the first line of {unsure}, {reading.delimiter.join(header)[:60]!r}, may be "
+            "data and not the columns' names: say which with --format csv-no-header or --format csv-header"
+        )
+    if twice:
+        raise _Bad(f"has two columns named {twice[0]!r}: rename one in the header")

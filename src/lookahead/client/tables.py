@@ -93,8 +93,18 @@ def choose(lines: Sequence[str], name: str, is_tsv: bool, is_named: bool) -> Rea
     return chosen
 
 
-def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_first: Rows, is_last: bool) -> str:
-    """What a record is if it is not data, given the rows above it, and some of those below the first."""
+def is_labelled_total(cells: Sequence[str]) -> bool:
+    """Tell whether a record that is not blank begins with a word such as "Total"."""
+    return bool(_TOTAL.fullmatch(next(filter(None, map(str.strip, cells)))))
+
+
+def what_else(
+    cells: Sequence[str], header: Sequence[str], above: Rows, since: int, below_first: Rows, is_last: bool
+) -> str:
+    """What a record is if it is not data, given the rows above it, and some of those below the first.
+
+    Only the last record is compared with all above it. Any other can be the total of those from `since` on.
+    """
     cells = [cell.strip() for cell in cells]
     if len(header) < 2 or len(cells) != len(header):
         return ""
@@ -102,11 +112,12 @@ def what_else(cells: Sequence[str], header: Sequence[str], above: Rows, below_fi
         return "the columns' names again"
     if not above and (all(map(_UNIT.fullmatch, filter(None, cells))) or _heads_amounts(cells, below_first)):
         return "a row of units"
-    is_labelled = bool(_TOTAL.fullmatch(next(filter(None, cells))))
-    if above and (is_labelled or (is_last and _has_only_label_and_amounts(cells, above))):
-        columns = zip(cells, zip(*above, strict=True), strict=True)
+    is_labelled, since = is_labelled_total(cells), 0 if is_last else since
+    if len(above) > since and (is_labelled or (is_last and _has_only_label_and_amounts(cells, above))):
+        columns = zip(cells, zip(*above[since:], strict=True), strict=True)
         sums = sum(any(_adds_up(cell, column, point) for point in ".,") for cell, column in columns)
-        if sums > (not is_labelled and len(above) < _FEW_ROWS):
+        is_bare = is_labelled and sum(not _AMOUNT.fullmatch(cell) for cell in cells if cell) == 1
+        if sums > (not is_bare and (not is_last or len(above) < _FEW_ROWS)):
             return "a row of totals"
     return ""
 

@@ -63,6 +63,7 @@ class Job(NamedTuple):
     callback: tuple[str, ...] = ()  # The address to which its end is reported, and the secret that signs the report.
     team: str = ""  # Set by the gateway, whatever the client says. An operator's own runs have none.
     content: str = ""  # Of a retry's new code: the hash of all its files, without their times.
+    left_out: tuple[str, ...] = ()  # The data beside the bundle's files that git ignores, as in `core.left_out`.
 
     @property
     def program(self) -> str:
@@ -81,6 +82,7 @@ class Job(NamedTuple):
             volatile_headers=self.volatile_headers,
             max_waste=self.max_waste,
             search_path=self.search_path,
+            left_out=self.left_out,
         )
 
 
@@ -91,7 +93,7 @@ def with_code(job: Job, code: Job | None) -> Job:
     if (job.script == MODULE) != (code.script == MODULE):
         raise UsageError("new code has to start as the old did: give --script=-m for a module, and otherwise a script")
     job = job._replace(bundle=code.bundle, script=code.script, code=code.code)
-    return job._replace(project=code.project, search_path=code.search_path)
+    return job._replace(project=code.project, search_path=code.search_path, left_out=code.left_out)
 
 
 def with_keys(env: dict[str, str], keys: dict[str, str]) -> dict[str, str]:
@@ -104,7 +106,7 @@ def with_keys(env: dict[str, str], keys: dict[str, str]) -> dict[str, str]:
 def check(run: str, job: Job, env: dict[str, str]) -> None:
     """Raise `UsageError` if a runner could not start this. Clients call it to fail early, and gateways to be sure."""
     texts = (run, job.script, *job.args, *job.routes, *job.volatile_headers, *job.imports, *env, *env.values())
-    texts += (job.batch, job.project, *job.search_path)
+    texts += (job.batch, job.project, *job.search_path, *job.left_out)
     if not all(type(text) is str and "\0" not in text for text in texts):
         raise UsageError("the run id, arguments and environment must be text with no NUL character")
     if not 0 < len(own_name(run)) <= MAX_RUN_ID or not run.isprintable():

@@ -34,6 +34,7 @@ class Settings(NamedTuple):
     store_lead: float | None = None  # Of the store's wall clock over this machine's monotonic one, in seconds.
     is_alone: bool = False  # As in `Assign`, for a script whose walls keep it from finding that out.
     new_folders: tuple[str, ...] = ()  # Those that a team's script may write, and that are empty in each attempt.
+    left_out: tuple[str, ...] = ()  # As in a cluster run's `Job`.
 
 
 RUN_FOLDER_PREFIX = "lookahead-run-"

@@ -115,7 +115,9 @@ class Driver:
             settings = self._plan.settings._replace(
                 run_id=row.run, in_batch=True, time_limit=now.time_limit, memory_limit=now.memory_limit
             )
-            complaint = await self._attempt(settings, row.input.fill(self._plan.args))
+            # As a shell would pass them on, whatever the locale.
+            args = {place: os.fsdecode(word.encode(errors="surrogateescape")) for place, word in row.input.args.items()}
+            complaint = await self._attempt(settings, row.input._replace(args=args).fill(self._plan.args))
             outcome = await asyncio.to_thread(present_outcome, row.run)
         if complaint and not self._is_halting:
             self._batch.set_outcome(row.number, "failed", complaint)

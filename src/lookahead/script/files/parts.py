@@ -39,4 +39,5 @@ class FileParts:
     def __init__(self, liaison: Liaison, fence: Fence, heir: Heir | None, refusals: Refusals, waits: Waits) -> None:
         self.steps, self.home, self.link, self.release = liaison.steps, liaison.home, liaison.link, liaison.release
         self.shares_folder = liaison.settings.in_batch  # Other runs work there at the same time.
+        self.left_out = liaison.settings.left_out
         self.fence, self.heir, self.refusals, self.waits = fence, heir, refusals, waits

@@ -70,7 +70,10 @@ class NewBatch(Submission, kw_only=True):
 
     name: BatchName | None = None
     rows: list[Any] = []
-    format: Annotated[Literal["jsonl", "csv", "lines"] | None, Meta(description="Of a form's `each` file.")] = None
+    format: Annotated[
+        Literal["jsonl", "csv", "csv-header", "csv-no-header", "lines"] | None,
+        Meta(description="Of a form's `each` file."),
+    ] = None
     max_live: RowCount | None = None
     max_failures: RowCount | None = None
 
