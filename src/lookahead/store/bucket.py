@@ -1,11 +1,15 @@
-"""The object store that keeps its objects in a bucket of an S3-compatible server."""
+"""The object store that keeps its objects in a bucket of an S3-compatible server.
+
+A slow link only makes it slow. A download fails once nothing has come for a while. An upload shows no progress, so when
+several run out of time together, the rest go one at a time, each with the time that its size takes on a very slow link.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 
 from obstore.exceptions import BaseError
@@ -16,6 +20,9 @@ from lookahead.store.objects import Unavailable
 
 _REQUESTS_AT_ONCE = 16
 _RETRIES = 3
+_SILENT_SECONDS = 30.0
+_LEAST_BYTES_A_SECOND = 16 << 10
+_FOR_EVER = timedelta(days=7)
 
 
 class Bucket:
@@ -25,21 +32,35 @@ class Bucket:
 
     def __init__(self, settings: ObjectStore) -> None:
         self._name = settings.bucket
-        with _without_aws_variables():
-            self._client = S3Store(
-                settings.bucket,
-                prefix=settings.prefix or None,
-                endpoint=settings.endpoint,
-                region=settings.region,
-                access_key_id=settings.access_key_id,
-                secret_access_key=settings.secret_access_key,
-                disable_bulk_delete=True,  # Not every server has that call.
-                client_options={"allow_http": settings.endpoint.startswith("http://")},
-                retry_config={"max_retries": _RETRIES, "retry_timeout": timedelta(seconds=20)},
-            )
+        self._client = _client_for(settings, timedelta(seconds=_SILENT_SECONDS))
+        self._uploader = _client_for(settings, _FOR_EVER)  # To the client, an upload under way is silence.
+        self._is_slow = False  # Uploads side by side would run out of time.
 
     async def put(self, objects: Mapping[str, bytes]) -> None:
-        await self._for_each(objects, lambda name: self._client.put_async(name, objects[name], use_multipart=False))
+        left, loop = dict(objects), asyncio.get_running_loop()
+
+        async def put_one(name: str, seconds: float) -> None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(seconds):
+                    await self._uploader.put_async(name, objects[name], use_multipart=False)
+                    del left[name]
+
+        async def put_beside_others(name: str) -> None:
+            if not self._is_slow:
+                await put_one(name, _SILENT_SECONDS)
+                self._is_slow |= name in left
+
+        async def put_alone(name: str) -> None:
+            await put_one(name, seconds := _SILENT_SECONDS + len(objects[name]) / _LEAST_BYTES_A_SECOND)
+            if name in left:
+                raise TimeoutError(f"it has not taken {len(objects[name]):,} bytes in {seconds:.0f} s")
+
+        if len(objects) > 1:
+            await self._for_each(objects, put_beside_others)
+        if left:
+            began = loop.time()
+            await self._for_each(list(left), put_alone, at_once=1)
+            self._is_slow &= loop.time() - began > _SILENT_SECONDS / 2
 
     async def get(self, names: Sequence[str]) -> dict[str, bytes]:
         found = {}
@@ -93,7 +114,9 @@ class Bucket:
         """Tell whether any volume has an object."""
         return any([await self.names(volume, 1) for volume in await self.volumes()])
 
-    async def _for_each(self, names: Iterable[str], request: Callable[[str], Awaitable[object]]) -> None:
+    async def _for_each(
+        self, names: Iterable[str], request: Callable[[str], Awaitable[object]], at_once: int = _REQUESTS_AT_ONCE
+    ) -> None:
         """Make a request for each name, several at once. None is still under way when this returns or raises."""
         waiting = iter(names)
 
@@ -101,7 +124,7 @@ class Bucket:
             for name in waiting:
                 await request(name)
 
-        for error in await asyncio.gather(*(work() for _ in range(_REQUESTS_AT_ONCE)), return_exceptions=True):
+        for error in await asyncio.gather(*(work() for _ in range(at_once)), return_exceptions=True):
             if isinstance(error, BaseError | OSError):
                 reason = str(error).partition("\n")[0]
                 raise Unavailable(
@@ -110,6 +133,23 @@ class Bucket:
                 ) from None
             if error:
                 raise error
+
+
+def _client_for(settings: ObjectStore, silence: timedelta) -> S3Store:
+    """Make a client whose requests fail after this long with no byte of their answer, and have no other limit."""
+    is_plain = settings.endpoint.startswith("http://")
+    with _without_aws_variables():
+        return S3Store(
+            settings.bucket,
+            prefix=settings.prefix or None,
+            endpoint=settings.endpoint,
+            region=settings.region,
+            access_key_id=settings.access_key_id,
+            secret_access_key=settings.secret_access_key,
+            disable_bulk_delete=True,  # Not every server has that call.
+            client_options={"allow_http": is_plain, "timeout": _FOR_EVER, "read_timeout": silence},
+            retry_config={"max_retries": _RETRIES, "retry_timeout": timedelta(seconds=20)},
+        )
 
 
 @contextmanager
