@@ -339,6 +339,17 @@ async def test_a_script_past_a_limit_is_stopped_and_told_why(gateway, source, li
     assert len(attempt.text()) <= MAX_OUTPUT
 
 
+async def test_a_script_with_long_logs_goes_on_and_their_start_and_end_are_kept(gateway):
+    source = (
+        "import os\nfor n in range(70): os.write(2, b'line %d ' % n + bytes(1 << 20) + b'\\n')\nprint('done')\n1 / 0"
+    )
+    attempt = gateway.start(source)
+    assert (await attempt.end()).code == 1 and attempt.text() == "done\n"
+    logs = attempt.text(2)
+    assert logs.startswith("line 0 ") and "line 63 " in logs and "line 65 " not in logs
+    assert "bytes of standard error are left out here" in logs and logs.endswith("division by zero\n")
+
+
 async def test_a_script_within_its_limits_is_left_alone(gateway):
     source = "import time; held = b'x' * (20 << 20); time.sleep(0.3); print('fine')"
     assert await gateway.start(source, time_limit=600, memory_limit=200 << 20).output() == "fine\n"

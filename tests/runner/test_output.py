@@ -12,7 +12,7 @@ from lookahead.core.nodes import SERVING_SECONDS, Saved
 from lookahead.core.superseded import SUPERSEDED, last_try
 from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
-from lookahead.runner.output import Logged, Printed
+from lookahead.runner.output import Logged, Printed, stream_of
 from lookahead.runner.stopwatch import Stopwatch
 from lookahead.store.base import Ending
 
@@ -119,3 +119,20 @@ def test_a_piece_of_a_file_is_offered_soon_after_any_outage():
 def test_a_line_that_the_script_knows_to_be_new_is_kept_though_it_equals_a_saved_one():
     stream = Logged(Saved(2, b"export failed\n"))
     assert stream.take_new(b"export failed\n") == (2, 14, b"export failed\n")
+
+
+@pytest.mark.parametrize("size", [1, 7, 1000])
+def test_past_its_limit_standard_error_keeps_the_end_of_each_attempt(monkeypatch, size):
+    monkeypatch.setattr("lookahead.runner.output.MAX_OUTPUT", 20)
+    monkeypatch.setattr("lookahead.runner.output._END_BYTES", 10)
+    saved = b""
+    for lines in range(100, 110), range(200, 203), range(300, 301):
+        stream, data = stream_of(2, Saved(2, saved) if saved else None), b"".join(b"%d.\n" % n for n in lines)
+        pieces = [stream.take(data[at : at + size]) for at in range(0, len(data), size)]
+        for piece in filter(None, [*pieces, stream.finish(), stream.take_end()]):
+            assert piece.offset == len(saved)
+            saved += piece.data
+    start, notice, rest = saved.decode().partition("The script goes on, and only its end will follow\n")
+    gap = "lookahead: {} bytes of standard error are left out here\n".format
+    assert start.startswith("100.\n101.\n102.\n103.\n\nlookahead: ") and notice
+    assert rest == f"{gap(20)}108.\n109.\n{gap(5)}201.\n202.\n300.\n"

@@ -9,6 +9,8 @@ and readers of the finished run leave it out.
 The script itself keeps its replayed lines from standard error: see `script.output.logged`. That leaves the lines of
 commands and of C code. Until replay is over, those that equal saved ones are dropped here. The script also names
 the writes of a first try, which are superseded if nothing else was written between them.
+
+Standard error is not compared, so it may be of any length. Past `MAX_OUTPUT`, only the end of each attempt's is kept.
 """
 
 from __future__ import annotations
@@ -20,12 +22,13 @@ from collections.abc import Sequence
 from itertools import accumulate
 from zlib import crc32
 
-from lookahead.core.job import MAX_OUTPUT
+from lookahead.core.job import MAX_OUTPUT, MIB
 from lookahead.core.messages import Loose, Output
 from lookahead.core.nodes import Saved
 
 _LONGEST_LINE = 64 << 10  # That is held back until it ends.
 _FARTHEST_TRY = 64 << 10  # From the end of standard error, at which a first try is still looked for.
+_END_BYTES, _ALL_ENDS_BYTES = MIB, 32 * MIB  # Kept of standard error past its limit: by one attempt, and by all.
 _MOST_COMPARED = 256 << 20  # Bytes in that search, which holds up the whole runner.
 
 
@@ -50,6 +53,10 @@ class Stream:
     def take_new(self, data: bytes) -> Output | None:
         """As `take`, for what the script knows to be new."""
         return self._add(data[: max(0, MAX_OUTPUT - self.length)])
+
+    def take_end(self) -> Output | None:
+        """Return what was held for the attempt's end."""
+        return None
 
     def finish(self) -> Output | None:
         """Nothing more will be replayed. Gives what was held back."""
@@ -136,9 +143,34 @@ class Printed(Stream):
             self.superseded.append((self._at, self._at + 1))
 
 
-class Logged(Stream):
+class Errors(Stream):
+    """Standard error. Once it is full, its latest bytes are held until the attempt ends."""
+
+    def __init__(self, saved: int = 0) -> None:
+        super().__init__(2, saved)
+        self._latest, self._left_out = bytearray(), 0
+
+    def take_new(self, data: bytes) -> Output | None:
+        room = max(0, MAX_OUTPUT - self.length)
+        if len(data) < room or not data:
+            return self._add(data)
+        self._latest += data[room:]
+        excess = max(0, len(self._latest) - min(_END_BYTES, max(0, MAX_OUTPUT + _ALL_ENDS_BYTES - self.length)))
+        self._left_out += excess
+        del self._latest[:excess]
+        notice = f"standard error has reached {MAX_OUTPUT // MIB} MiB. The script goes on, and only its end will follow"
+        return self._add(data[:room] + f"\nlookahead: {notice}\n".encode()) if room else None
+
+    def take_end(self) -> Output | None:
+        """Return what has been held since the stream was full."""
+        gap = f"lookahead: {self._left_out:,} bytes of standard error are left out here\n" if self._left_out else ""
+        end, self._latest, self._left_out = bytes(self._latest), bytearray(), 0
+        return self._add(gap.encode() + end)
+
+
+class Logged(Errors):
     def __init__(self, saved: Saved) -> None:
-        super().__init__(saved.stream, len(saved.data))
+        super().__init__(len(saved.data))
         self._saved, self._held = saved.data, b""
         self._unseen: Counter[bytes] | None = None  # The saved lines not yet replayed, once replay has strayed.
 
@@ -157,7 +189,7 @@ class Logged(Stream):
             return None
         new = self._new_of([self._held]) if self._held else b""
         self._at, self._held, self._unseen = self._end, b"", None
-        return self._add(new)
+        return self.take_new(new)
 
     def _sift(self, data: bytes) -> bytes:
         if self._unseen is None:
@@ -195,4 +227,6 @@ def is_replay_of(saved: Saved, printed: bytes) -> bool:
 
 
 def stream_of(number: int, saved: Saved | None) -> Stream:
-    return Stream(number) if saved is None else Printed(saved) if number == 1 else Logged(saved)
+    if number == 1:
+        return Stream(number) if saved is None else Printed(saved)
+    return Errors() if saved is None else Logged(saved)
