@@ -4,11 +4,12 @@ import asyncio
 from collections import Counter
 
 import pytest
+from support.virtual import run_virtually
 from support.waiting import until
 
 from lookahead.core.messages import Output, Trail, TrailKept
 from lookahead.gateway import saver
-from lookahead.store.base import Kind, Row
+from lookahead.store.base import Kind, Postponed, Row
 
 
 @pytest.fixture
@@ -48,6 +49,52 @@ async def test_held_rows_are_saved_though_nothing_follows(attempt, store, run):
     script.tell(Output(2, 0, b"waiting"))
     await until(lambda: store.record(run).output[2] == b"waiting")
     assert store.record(run).trail == [b"x"]
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize("hurry", ["hurry", "draft"])
+def test_rows_that_nobody_waits_for_share_one_write_unless_somebody_begins_to(hurry):
+    writes = []
+
+    class Store:
+        async def write(self, batches):
+            writes.append((round(asyncio.get_running_loop().time() - began, 3), [batch.run for batch in batches]))
+            return ()
+
+    async def main():
+        nonlocal began
+        group, began = saver.Saver(Store(), Counter()), asyncio.get_running_loop().time()
+        for run in "abc":
+            group.draft(run, 1, awaited=False).rows.append(Row(Kind.RESULT, "key", 0, b""))
+            await asyncio.sleep(0.02)
+        assert group.oldest_wait() == 0
+        getattr(group, hurry)("b", 1)
+        await asyncio.sleep(1)
+
+    began = 0.0
+    run_virtually(main())
+    assert writes == [(0.06, ["b"]), (saver.HOLD_SECONDS, ["a", "c"])]
+
+
+@pytest.mark.quick
+def test_a_slow_store_makes_rows_old_and_a_locked_run_does_not():
+    class Store:
+        async def write(self, batches):
+            if all(batch.run == "locked" for batch in batches):
+                raise Postponed({"locked"}, ())
+            await asyncio.sleep(10)
+            return ()
+
+    async def main():
+        group = saver.Saver(Store(), Counter(), lanes=2)
+        for run in "locked", "locked", "slow":
+            assert group.oldest_wait() == 0
+            group.draft(run, 1)
+            await asyncio.sleep(1.01)
+        assert group.oldest_wait() == pytest.approx(1.01, abs=0.02)
+        group.close()
+
+    run_virtually(main())
 
 
 @pytest.mark.quick

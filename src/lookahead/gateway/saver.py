@@ -2,6 +2,8 @@
 
 A transaction costs the gateway and the store more than tens of rows do. So a busy gateway spaces its writes, and
 rows that nobody waits for gather first. A lone run's write starts at once.
+
+The store waits for no run that another transaction has locked. That run's rows join a later write, and the rest go on.
 """
 
 from __future__ import annotations
@@ -14,7 +16,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from lookahead.store.base import Batch, Ending, Row, Store, Unsavable
+from lookahead.store.base import LOCKED_SECONDS, Batch, Ending, Postponed, Row, Store, Unsavable
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
@@ -34,15 +36,23 @@ class Draft:
     forget: list[str] = field(default_factory=list)
     ending: Ending | None = None
     waiters: list[Callable[[bool], None]] = field(default_factory=list)  # Each is told whether it was fenced.
+    awaited: bool = False  # Until it is, it gathers rows.
+    since: float = 0.0  # When it stopped gathering, by the event loop's clock.
+
+
+Attempt = tuple[str, int]  # A run and an epoch.
 
 
 class Saver:
     def __init__(self, store: Store, counters: Counter[str], lanes: int = 1) -> None:
         """Up to `lanes` writes go to the store at once, and no run is in two of them."""
         self._store, self._counters, self._lanes = store, counters, lanes
-        self._drafts: dict[tuple[str, int], Draft] = {}
-        self._writes: set[asyncio.Task[None]] = set()
-        self._busy: set[str] = set()  # The runs in those writes.
+        self._drafts: dict[Attempt, Draft] = {}
+        self._gathering: dict[Attempt, Draft] = {}  # No attempt is in both.
+        self._locked: set[str] = set()  # The runs that have a postponed draft.
+        self._again: dict[Attempt, Draft] = {}  # Postponed ones that are due.
+        self._writes: dict[asyncio.Task[None], float] = {}  # Each with the `since` of its oldest draft.
+        self._busy: set[str] = set()  # The runs in those writes, and the postponed ones.
         self._holders: set[Callable[[], None]] = set()
         self._next_write: asyncio.Handle | None = None
         self._next_release: asyncio.Handle | None = None
@@ -53,19 +63,37 @@ class Saver:
             None  # Its attempt then counts as fenced.
         )
 
-    def draft(self, run: str, epoch: int) -> Draft:
-        """Add to the result before the event loop next runs, and it will be saved."""
-        draft = self._drafts.get((run, epoch))
+    def draft(self, run: str, epoch: int, awaited: bool = True) -> Draft:
+        """Add to the result before the event loop next runs, and it will be saved.
+
+        Unless something in it is `awaited`, it first gathers for up to `HOLD_SECONDS`.
+        """
+        draft = self._drafts.get((run, epoch)) or self._gathering.get((run, epoch))
         if draft is None:
-            draft = self._drafts[run, epoch] = Draft()
-            self._plan_write()
+            draft = self._gathering[run, epoch] = Draft()
+        if awaited:
+            self.hurry(run, epoch)
+        elif not draft.awaited:
+            self._plan_release()
         return draft
+
+    def hurry(self, run: str, epoch: int) -> None:
+        """Have whatever this attempt has gathered written now."""
+        if draft := self._gathering.pop((run, epoch), None):
+            draft.awaited, draft.since = True, asyncio.get_running_loop().time()
+            self._drafts[run, epoch] = draft
+            self._plan_write()
+
+    def oldest_wait(self) -> float:
+        """Return the seconds for which the oldest unsaved rows have waited, but not to gather or for a lock."""
+        now = asyncio.get_running_loop().time()
+        waiting = (draft.since for (run, _), draft in self._drafts.items() if run not in self._locked)
+        return now - min([next(waiting, now), *self._writes.values()])
 
     def later(self, release: Callable[[], None]) -> None:
         """Call `release` within `HOLD_SECONDS`. All are called together, so what they add shares a write."""
         self._holders.add(release)
-        if self._next_release is None:
-            self._next_release = asyncio.get_running_loop().call_later(HOLD_SECONDS, self._release)
+        self._plan_release()
 
     async def persist(self, action: Callable[[], Awaitable[T]]) -> T:
         """Try something on the store until it works: a stall costs time, and nothing else."""
@@ -73,7 +101,7 @@ class Saver:
         while True:
             try:
                 result = await action()
-            except Unsavable:
+            except (Unsavable, Postponed):
                 raise
             except Exception as error:
                 self._counters["store_errors"] += 1
@@ -92,13 +120,19 @@ class Saver:
             if pending:
                 pending.cancel()
 
+    def _plan_release(self) -> None:
+        if self._next_release is None:
+            self._next_release = asyncio.get_running_loop().call_later(HOLD_SECONDS, self._release)
+
     def _release(self) -> None:
         holders, self._holders, self._next_release = self._holders, set(), None
         for release in holders:
             release()
+        for attempt in list(self._gathering):
+            self.hurry(*attempt)
 
     def _plan_write(self) -> None:
-        if self._next_write or self._closed or not self._drafts or len(self._writes) >= self._lanes:
+        if self._next_write or self._closed or not (self._drafts or self._again) or len(self._writes) >= self._lanes:
             return
         loop = asyncio.get_running_loop()
         wait = self._gap_ends - loop.time() if self._writes or self._shared else 0.0
@@ -111,17 +145,31 @@ class Saver:
             self._busy |= runs
             self._shared, now = len(runs) > 1, asyncio.get_running_loop().time()
             self._gap_ends = min(max(self._gap_ends, now - _BURST_SECONDS), now) + _GAP_SECONDS
-            self._writes.add(task := asyncio.create_task(self._write(drafts)))
-            task.add_done_callback(lambda _: self._end_write(task, runs))
+            task = asyncio.create_task(self._write(drafts))
+            self._writes[task] = min(
+                (it.since for (run, _), it in drafts.items() if run not in self._locked), default=now
+            )
+            task.add_done_callback(self._end_write)
             self._plan_write()
 
-    def _end_write(self, task: asyncio.Task[None], runs: set[str]) -> None:
-        self._writes.remove(task)
-        self._busy -= runs
+    def _end_write(self, task: asyncio.Task[None]) -> None:
+        del self._writes[task]
         self._plan_write()
 
-    def _take(self) -> dict[tuple[str, int], Draft]:
-        taken: dict[tuple[str, int], Draft] = {}
+    def _try_again(self, drafts: dict[Attempt, Draft]) -> None:
+        self._again |= drafts
+        self._plan_write()
+
+    def _freed(self, runs: set[str]) -> None:
+        """Note that these runs are locked no more. Their later drafts begin to wait for the store only now."""
+        self._locked -= runs
+        for attempt in [attempt for attempt in self._drafts if attempt[0] in runs] if runs else ():
+            draft = self._drafts[attempt] = self._drafts.pop(attempt)
+            draft.since = asyncio.get_running_loop().time()
+
+    def _take(self) -> dict[Attempt, Draft]:
+        again, self._again = self._again, {}
+        taken: dict[Attempt, Draft] = {}
         size = 0
         for attempt, draft in self._drafts.items():
             if attempt[0] not in self._busy:
@@ -131,14 +179,24 @@ class Saver:
                 taken[attempt] = draft
         for attempt in taken:
             del self._drafts[attempt]
-        return taken
+        return again | taken
 
-    async def _write(self, drafts: dict[tuple[str, int], Draft]) -> None:
-        batches = [Batch(*attempt, draft.rows, draft.forget, draft.ending) for attempt, draft in drafts.items()]
-        fenced: set[tuple[str, int]] = set()
-        for write in [batches] if len(batches) > 1 else ([piece] for piece in _pieces(batches[0])):
-            fenced |= await self._write_or_refuse(write)
+    async def _write(self, drafts: dict[Attempt, Draft]) -> None:
+        batches = [Batch(*key, it.rows, it.forget, it.ending, may_postpone=True) for key, it in drafts.items()]
+        fenced: set[Attempt] = set()
+        locked: set[str] = set()
+        try:
+            for write in [batches] if len(batches) > 1 else ([piece] for piece in _pieces(batches[0])):
+                await self._write_or_refuse(write, fenced, locked)
+        finally:
+            ended = {run for run, _ in drafts} - locked
+            self._busy -= ended
+            self._freed(ended & self._locked)
+            self._locked |= locked
         self._counters["writes"] += 1
+        if postponed := {attempt: drafts.pop(attempt) for attempt in list(drafts) if attempt[0] in locked}:
+            self._counters["saves_postponed"] += len(postponed)
+            asyncio.get_running_loop().call_later(LOCKED_SECONDS, self._try_again, postponed)
         for attempt, draft in drafts.items():
             self._counters["rows_saved"] += len(draft.rows)
             for waiter in draft.waiters:
@@ -148,18 +206,28 @@ class Saver:
                     _log.exception("run %r failed after a save", attempt[0])
             draft.waiters.clear()  # They refer to the draft, and the cycle would keep its rows until a collection.
 
-    async def _write_or_refuse(self, batches: Sequence[Batch]) -> set[tuple[str, int]]:
-        """Returns the attempts that were fenced. A batch that can never be saved holds up no other."""
+    async def _write_or_refuse(self, batches: Sequence[Batch], fenced: set[Attempt], locked: set[str]) -> None:
+        """Write these, and add to the attempts that were `fenced` and the runs that were `locked`.
+
+        A batch that can never be saved holds up no other.
+        """
+        if not (batches := [batch for batch in batches if batch.run not in locked]):
+            return
         try:
-            return set(await self.persist(lambda: self._store.write(batches)))
+            fenced.update(await self.persist(lambda: self._store.write(batches)))
+        except Postponed as postponed:
+            fenced.update(postponed.fenced)
+            locked.update(postponed.runs)
         except Unsavable as error:
             if len(batches) > 1:
-                return {attempt for batch in batches for attempt in await self._write_or_refuse([batch])}
+                for batch in batches:
+                    await self._write_or_refuse([batch], fenced, locked)
+                return
             run, epoch = batches[0][:2]
             _log.exception("the store refuses a write of run %r", run)
             if self.on_unsavable:
                 await self.on_unsavable(run, epoch, str(error))
-            return {(run, epoch)}
+            fenced.add((run, epoch))
 
 
 def _pieces(batch: Batch) -> Iterator[Batch]:

@@ -40,8 +40,19 @@ SEALED = b"\x03"
 """Begins the data of a row that is encrypted. `store.record` has the other first bytes."""
 
 
+LOCKED_SECONDS = 0.02
+"""The pause before the batch of a run that was locked is tried again."""
+
+
 class Unsavable(Exception):
     """The store refuses something in these batches, and always will."""
+
+
+class Postponed(Exception):
+    """Other transactions have locked some `runs`, whose batches are left for another try. The rest are written."""
+
+    def __init__(self, runs: Collection[str], fenced: Collection[tuple[str, int]]) -> None:
+        self.runs, self.fenced = runs, fenced
 
 
 class Row(NamedTuple):
@@ -79,6 +90,7 @@ class Batch(NamedTuple):
     rows: Sequence[Row]
     forget: Sequence[str] = ()  # Delete the RESULT rows of these keys. No batch both forgets a key and adds to it.
     ending: Ending | None = None  # Marks the run finished or parked, and leaves its epoch as it is.
+    may_postpone: bool = False  # If its run is locked, the store raises `Postponed` and does not wait.
 
 
 @record
@@ -117,7 +129,8 @@ class Store(Protocol):
     async def write(self, batches: Sequence[Batch]) -> Collection[tuple[str, int]]:
         """Save these for good, and return the (run, epoch) of those that were fenced.
 
-        No two have the same run and epoch. After any exception but `Unsavable`, the same batches are written again.
+        No two have the same run and epoch. After any exception but `Unsavable`, the same batches are written again,
+        or those that it names if it is `Postponed`.
         """
 
     async def rows(self, run: str, kinds: Collection[Kind] = tuple(Kind)) -> Sequence[Row]:

@@ -354,7 +354,6 @@ class ClusterBatches:
         found = await self._lane.run(
             "SELECT * FROM stop_batch(%(ticket)b, %(name)s, %(turn)s, %(state)s, %(reason)s)",
             _named(batch) | {"state": state, "reason": reason},
-            barrier=False,
         )
         return [run for (run,) in found]
 

@@ -6,7 +6,8 @@ A primary that is cut off goes on answering reads. One rule covers all three: no
 *barrier*, a commit that writes to the log, has followed it on the same connection with no warning. A change of the
 server's settings can end that wait with no warning, so a commit counts only if none was loaded around it.
 
-Each transaction is a single statement, so a client that is paused holds no locks.
+Each transaction is sent whole, so a client that is paused holds no locks. A commit keeps its locks while it waits for a
+replica, so a statement that a barrier follows does not wait: the barrier does, and it holds none.
 
 A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has 11 connections at
 most: one each for notices, its heartbeat and sealing, three for saves and other short writes, three for other work that
@@ -18,48 +19,28 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import os
 import random
-import socket
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
 import psycopg
-from psycopg.errors import DataCorrupted, Diagnostic, IndexCorrupted, InternalError_, IoError, UndefinedFile
+from psycopg.errors import DataCorrupted, DeadlockDetected, IndexCorrupted, IoError, LockNotAvailable, UndefinedFile
 
 from lookahead.store.conninfo import SETTINGS, Server, logins
+from lookahead.store.link import LOADED, Link
+from lookahead.store.link import Rows as Rows
 
 log = logging.getLogger(__name__)
 
-Rows = list[tuple[Any, ...]]
 Execute = Callable[[str, Any], Awaitable[Rows]]
 
 DAMAGE_LOCK = 0x6C6F6F6B
 """A session that has met a damaged page holds this advisory lock. A store node that sees it has its disk mended."""
 
-UNLOCK_AT_ONCE = "set_config('synchronous_commit', 'off', true)"
-"""The last expression of a statement that takes a lock which all gateways share, as `pg_notify` does.
-
-A commit keeps its locks while it waits for a replica, so the gateways would wait one after another. This one does not
-wait, and the barrier that has to follow it holds no lock.
-"""
-
-# With each of these settings, PostgreSQL reports a commit that a failover or a power cut can lose.
-_UNSAFE = {
-    "current_setting('synchronous_standby_names') = ''": "commits without waiting for a replica. Set "
-    "synchronous_standby_names, for example to 'ANY 1 (*)', or Patroni's synchronous_mode to quorum",
-    "current_setting('max_wal_senders') = '0'": "can have no replica, and waits for none. Set max_wal_senders above 0",
-    "current_setting('fsync') <> 'on'": "commits without waiting for its disk. Set fsync = on",
-}
-# Gives a truth value for each of those. The schema's `barrier()` does the same inside another statement.
-_BARRIER = f"""
-    SELECT ARRAY[{", ".join(_UNSAFE)}], set_config('synchronous_commit', 'on', true),
-        set_config('client_min_messages', 'warning', true), pg_logical_emit_message(true, 'lookahead', ''::text)
-"""
 _CONFIGURE = "; ".join(f"SET {name} = '{value}'" for name, value in SETTINGS.items())
-_LOADED = "SELECT pg_conf_load_time()::text"
+_REPORT_DAMAGE = f"SELECT pg_advisory_lock_shared({DAMAGE_LOCK})"
 _DAMAGE = DataCorrupted, IndexCorrupted, UndefinedFile, IoError
 _MENDING_SECONDS = 0.5
 _REPORT_SECONDS = 2.5  # A store node looks for reports of damage more often than this.
@@ -71,66 +52,7 @@ _STATEMENT_SHARE = 2 / 3  # Of a lane's usual patience, after which the server e
 _GROWTH = 4  # Of the patience, each time that it has run out.
 _COMPLAIN_SECONDS = 5.0
 
-
-class Unconfirmed(psycopg.OperationalError):
-    """The statement may or may not last."""
-
-
-class NoQuorum(Unconfirmed):
-    """The server is set up so that no commit of its own can be believed."""
-
-
-class _Link:
-    """One connection, which can be cut without the server's help."""
-
-    def __init__(self, connection: psycopg.AsyncConnection[Any], address: Server) -> None:
-        self.connection, self.address = connection, address
-        self._warning: str | None = None
-        self.loaded: Rows = []  # When the server last loaded its settings, as far as is known.
-        connection.add_notice_handler(self._note)
-
-    def _note(self, notice: Diagnostic) -> None:
-        # A warning's text depends on the server's language, and its source does not.
-        if notice.severity_nonlocalized == "WARNING" and notice.source_function == "SyncRepWaitForLSN":
-            self._warning = notice.message_primary
-
-    async def execute(self, statement: str, values: Any, seconds: float) -> Rows:
-        deadline = asyncio.get_running_loop().call_later(seconds, self.cut)
-        try:
-            cursor = await self.connection.execute(statement, values, binary=values is not None)
-            rows = await cursor.fetchall() if cursor.rownumber is not None else []
-        except InternalError_ as error:  # File systems with checksums give errors for which PostgreSQL has no code.
-            if error.diag.source_file == "md.c":
-                raise IoError(str(error)) from error
-            raise
-        finally:
-            deadline.cancel()
-        if self._warning:
-            raise Unconfirmed(self._warning)
-        return rows
-
-    async def barrier(self, seconds: float, also: str = "", values: Any = ()) -> None:
-        """`also` is another expression to evaluate in the same transaction."""
-        [(unsafe, *_)] = await self.execute(f"{_BARRIER}, {also}" if also else _BARRIER, values, seconds)
-        for is_so, remedy in zip(unsafe, _UNSAFE.values(), strict=True):
-            if is_so:
-                raise NoQuorum(f"saved results could be lost, since this PostgreSQL server {remedy}")
-
-    async def confirm(self, seconds: float) -> None:
-        """Call after a commit that is to be believed."""
-        while (loaded := await self.execute(_LOADED, (), seconds)) != self.loaded:
-            self.loaded = loaded
-            await self.barrier(seconds)
-
-    async def report_damage(self, seconds: float) -> None:
-        await self.execute(f"SELECT pg_advisory_lock_shared({DAMAGE_LOCK})", None, seconds)
-
-    def cut(self) -> None:
-        with contextlib.suppress(OSError, psycopg.Error), socket.socket(fileno=os.dup(self.connection.fileno())) as end:
-            end.shutdown(socket.SHUT_RDWR)
-
-
-Pool = asyncio.LifoQueue[_Link | None]
+Pool = asyncio.LifoQueue[Link | None]
 """The connections that are idle, and a None for each one that may yet be opened."""
 
 
@@ -147,7 +69,7 @@ class Primary:
     def __init__(self, conninfo: str, name: str) -> None:
         """`name` marks this process's sessions on the server."""
         self._logins, self._name = logins(conninfo, name), name
-        self._links: set[_Link] = set()
+        self._links: set[Link] = set()
         self._opening: dict[asyncio.Timeout, Server] = {}  # Each of these ends a wait for a new connection.
         self._tasks: set[asyncio.Task[Any]] = set()
         self._search: asyncio.Task[Server] | None = None
@@ -157,7 +79,7 @@ class Primary:
         self.troubles: dict[Server, Exception] = {}  # Why each server was last passed over.
         self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
-    async def connect(self) -> _Link:
+    async def connect(self) -> Link:
         while True:
             address = self.address or await asyncio.shield(self.search())
             with contextlib.suppress(TimeoutError):
@@ -174,7 +96,7 @@ class Primary:
             self._search = self.spawn(self._find())
         return self._search
 
-    async def give_up(self, link: _Link | None, error: Exception) -> None:
+    async def give_up(self, link: Link | None, error: Exception) -> None:
         if link is None or link.address == self.address:
             self.address = None
         self.complain(f"trying the store again after: {_first_line(error)}")
@@ -210,17 +132,17 @@ class Primary:
         for link in list(self._links):
             await self.hang_up(link)
 
-    async def _open(self, address: Server) -> _Link:
-        link = _Link(await psycopg.AsyncConnection.connect(autocommit=True, **self._logins[address]), address)
+    async def _open(self, address: Server) -> Link:
+        link = Link(await psycopg.AsyncConnection.connect(autocommit=True, **self._logins[address]), address)
         self._links.add(link)
         try:
-            link.loaded = await link.execute(f"{_LOADED}; {_CONFIGURE}", None, _PROBE_SECONDS)
+            link.loaded = await link.execute(f"{LOADED}; {_CONFIGURE}", None, _PROBE_SECONDS)
         except BaseException:
             await self.hang_up(link)
             raise
         return link
 
-    async def hang_up(self, link: _Link) -> None:
+    async def hang_up(self, link: Link) -> None:
         self._links.discard(link)
         await link.connection.close()
 
@@ -253,7 +175,7 @@ class Primary:
                 self.troubles[address] = error
                 if link is not None and isinstance(error, _DAMAGE):
                     with contextlib.suppress(psycopg.Error):
-                        await link.report_damage(_PROBE_SECONDS)
+                        await link.execute(_REPORT_DAMAGE, None, _PROBE_SECONDS)
                         await asyncio.sleep(_REPORT_SECONDS)
             except psycopg.Error as error:
                 if not found.done():
@@ -286,7 +208,8 @@ class Lane:
         """Waits out any failure of the store. The statement may be run more than once.
 
         Once the caller is cancelled, it is not sent again.
-        Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer.
+        Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer. It then
+        keeps its locks until a replica has it, so it must take none that all gateways share, as `pg_notify` does.
         """
         while True:
             try:
@@ -313,7 +236,7 @@ class Lane:
             await self._primary.hang_up(link)
 
     async def _run(
-        self, link: _Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
+        self, link: Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
     ) -> Rows:
         delay, seconds = 0.0, self._seconds
         try:
@@ -327,13 +250,15 @@ class Lane:
                         await link.execute("SET statement_timeout = 0", None, self._seconds)
                     began = time.monotonic()
                     try:
-                        rows = await link.execute(statement, values, seconds)
+                        rows = await link.commit(statement, values, barrier, seconds)
                     except _DAMAGE:
-                        await link.report_damage(self._seconds)
+                        await link.execute(_REPORT_DAMAGE, None, self._seconds)
                         raise
-                    if barrier:
-                        await link.barrier(seconds)
-                    await link.confirm(seconds)
+                    except (LockNotAvailable, DeadlockDetected) as error:
+                        # New connections would only add to the server's load. It is left if it cannot commit.
+                        self._primary.complain(f"trying the store again after: {_first_line(error)}")
+                        await link.confirm(seconds)
+                        continue
                     if seconds > self._seconds:
                         await link.execute(_CONFIGURE, None, self._seconds)
                     return rows

@@ -28,7 +28,7 @@ from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.lines import read_lines
 from lookahead.store.postgres import TURN
-from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
+from lookahead.store.primary import Lane, Primary
 from lookahead.store.search import words_of
 from lookahead.store.teams import is_of
 from lookahead.store.turns import Line, Turns, place
@@ -355,15 +355,16 @@ class Queue:
     async def owned(self, among: Sequence[str] | None = None) -> dict[str, int]:
         """The epoch of each run that the store says is this gateway's."""
         found = await self._lane.run(
-            "SELECT id, epoch FROM runs WHERE state = 'running' AND owners[epoch] = %(me)s"
+            "SELECT id, epoch FROM runs WHERE state = 'running' AND owners[epoch] = %(me)s "
+            "AND ((SELECT term FROM gateways WHERE boot = %(me)s) > owner_term) IS NOT TRUE"
             + ("" if among is None else " AND id = ANY (%(among)b)"),
             {"me": self._boot, "among": among},
         )
         return dict(found)
 
     async def sweep(self) -> None:
-        """Queue any run whose owner was deposed while it claimed."""
-        await self._lane.run("SELECT sweep()", barrier=False)
+        """Queue any run whose owner was deposed while it claimed, or that was locked when its owner was deposed."""
+        await self._lane.run("SELECT sweep()")
 
     async def owner(self, run: str, epoch: int) -> str | None:
         found = await self._lane.run("SELECT owners[%s] FROM runs WHERE id = %s", [epoch, run], barrier=False)
@@ -382,7 +383,7 @@ class Queue:
         )
         await self._lane.run(
             f"{_CANCEL} WHERE id = %(run)s AND state = ANY (%(states)s) AND {_IN_TURN} "
-            f"RETURNING pg_notify('lookahead', 'runs'), {UNLOCK_AT_ONCE}",
+            "RETURNING pg_notify('lookahead', 'runs')",
             {"run": run, "states": _STOPPABLE, "turn": turn},
         )
 
@@ -409,7 +410,7 @@ class Queue:
                         AND coalesce(opened, submitted)
                             NOT BETWEEN coalesce(to_timestamp(%s), 'infinity') + '1 microsecond' AND clock_timestamp()
                     ORDER BY id FOR NO KEY UPDATE
-                )) RETURNING id, pg_notify('lookahead', 'runs'), {UNLOCK_AT_ONCE}
+                )) RETURNING id, pg_notify('lookahead', 'runs')
                 """,
                 [chosen[start : start + _CANCEL_PAGE], states, asked],
             )

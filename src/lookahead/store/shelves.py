@@ -39,5 +39,5 @@ async def tend(lane: Lane, patience: float, least_bytes: int = LEAST_BYTES) -> N
                 began = time.monotonic()
                 await lane.run("SELECT unshelve(%s)", [run], barrier=False)
                 await asyncio.sleep(time.monotonic() - began)  # So that saves do not queue behind these.
-        await lane.run("SELECT empty_shelf(%s::smallint)", [shelf], barrier=False)
+        await lane.run("SELECT empty_shelf(%s::smallint)", [shelf])
     await lane.run("SELECT turn_shelves(%s, %s)", [patience / _CLOSED_AT_ONCE, least_bytes], barrier=False)

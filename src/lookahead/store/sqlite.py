@@ -158,7 +158,7 @@ class SqliteStore:
             owned = (row for batch in batches if batch.epoch == run.epoch for row in batch.rows)
             self._intents.update((row.key, row.number) for row in owned if row.kind == Kind.INTENT)
             witness.note(self._folder, len(self._intents))
-        if not fenced and any(ending and not _may_go_on(ending) for *_, ending in batches):
+        if not fenced and any(batch.ending and not _may_go_on(batch.ending) for batch in batches):
             with contextlib.suppress(OSError):
                 os.close(os.open(os.path.join(self._folder, _DONE), os.O_CREAT | os.O_WRONLY, 0o600))
         return fenced

@@ -9,13 +9,14 @@ from typing import Any
 from psycopg.types.json import Jsonb
 
 from lookahead.core.budgets import GROUPS, Balance, Budget
-from lookahead.store.primary import UNLOCK_AT_ONCE, Lane, Primary
+from lookahead.store.primary import Lane, Primary
 
 FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost", "estimated_tokens"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
 _WITH_LOST_TRIES = """(
     SELECT * FROM usage UNION ALL SELECT lost.* FROM open_tries, jsonb_populate_record(NULL::usage, charge) lost
     WHERE boot NOT IN (SELECT boot FROM gateways WHERE state = 'live')
+        AND NOT EXISTS (SELECT FROM charged_tries WHERE name = open_tries.name)
 ) used"""
 
 
@@ -29,7 +30,7 @@ class Usage:
         self._reported += 1
         used = [{**line, "boot": self._boot} if "open" in line else line for line in used]
         values = [self._boot, self._reported, Jsonb(used), Jsonb(bids)]
-        await self._reports.run(f"SELECT report_usage(%s, %s::bigint, %s, %s), {UNLOCK_AT_ONCE}", values)
+        await self._reports.run("SELECT report_usage(%s, %s::bigint, %s, %s)", values)
 
     async def balances(self) -> list[tuple[Balance, float]]:
         """Return each team's balance, and this gateway's grant of its budget."""
