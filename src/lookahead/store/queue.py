@@ -91,6 +91,7 @@ def essence(job: Job) -> Job:
         routes=fixed_models.split(job.routes)[1],
         project="",
         search_path=(),
+        left_out=(),
     )
 
 
