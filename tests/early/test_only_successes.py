@@ -131,7 +131,6 @@ def test_a_tools_lookup_that_is_no_success_is_asked_again(provider, status, body
     assert outcome.stdout == '{"found": 1}\n', outcome.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a page that says it is busy cannot be told from any other page")
 def test_a_lookup_that_got_a_busy_page_with_status_200_is_asked_again(provider):
     provider.answer = lambda request: request.reply("<p>Busy</p>", 200) if request.is_early else {"found": 1}
     provider.awaits = lambda: len(provider.log) > 1

@@ -154,9 +154,7 @@ class Dropping(Provider):
             yield Part(key, 0, b"", True, None, Failure(self.kind, ""))
 
 
-@pytest.mark.parametrize(
-    "guesses", [1, pytest.param(10, marks=pytest.mark.xfail(strict=True, reason="it may be the server's own fault"))]
-)
+@pytest.mark.parametrize("guesses", [1, 10])
 @pytest.mark.parametrize(("kind", "alone"), [("disconnected", "disconnected"), ("garbled", 502), (500, 500)])
 def test_a_side_effect_fails_beside_guesses_with_no_word_of_load(kind, alone, guesses):
     async def scenario(fleet):

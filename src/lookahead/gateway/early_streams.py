@@ -10,6 +10,7 @@ from __future__ import annotations
 import time
 
 from lookahead.gateway.flight import Flight
+from lookahead.gateway.verdicts import Verdict
 
 MOMENT = 0.25  # Guesses that began together end together, so a failure is often this close. No model starts sooner.
 _WARY_SECONDS = 60.0  # For so long after one of a run's streams has failed, the others are expected to.
@@ -50,18 +51,44 @@ def spoils_stream(flight: Flight) -> str | None:
     """Why the script must not read on in a stream that guesses may have harmed."""
     if flight.echoes.are_found:
         return "this stream was started early, and has repeated a tracing id that is not the script's"
-    if flight.was_cut_for_load and _was_among_guesses(flight):
+    if awaits_other_endings(flight):
+        return None
+    if flight.was_cut_for_load and _was_among_guesses(flight) and _has_evidence(flight):
         return "early calls were at this stream's provider, which has cut it short for lack of room"
-    if flight.status < 400 and flight.was_among_guesses and flight.blames_guesses():
+    if flight.status < 400 and flight.was_among_guesses and flight.blames_guesses() and _has_evidence(flight):
         return "early calls were at this stream's provider, and may be why it has failed halfway"
-    if not flight.has_odd_ending or awaits_other_endings(flight):
+    if not (flight.has_odd_ending and _has_evidence(flight)):
         return None
     if _was_among_guesses(flight) and flight.session.ends_streams_well.get(flight.scope, _is_suspect(flight)):
         return "early calls were at this stream's provider, and it has stopped short of its ending with no error"
     return None
 
 
+def _has_evidence(flight: Flight) -> bool:
+    """Tell whether anything but their being there speaks for guesses as the cause of a stream's failure."""
+    is_sign = flight.verdict in (Verdict.REFUSED, Verdict.TIMED_OUT)
+    if flight.verdict is Verdict.TIMED_OUT or (is_sign and not flight.is_under_quota):
+        return True
+    is_lone = flight.verdict is Verdict.DOUBTFUL and flight.evidence.has_success(flight.crowd)
+    return flight.fails_with_guesses(2 if is_lone else 1)
+
+
 def awaits_other_endings(flight: Flight) -> bool:
+    """Tell whether to keep back a stream's failure until the run's guesses show whose fault it is."""
+    return _awaits_usual_ending(flight) or _awaits_evidence(flight)
+
+
+def _awaits_evidence(flight: Flight) -> bool:
+    """The streams that were beside it show whether it has failed alone, unless earlier ones have shown enough."""
+    is_loud = flight.verdict is Verdict.DOUBTFUL or (flight.verdict is Verdict.REFUSED and flight.is_under_quota)
+    if not (is_loud or flight.has_odd_ending) or not flight.is_stream or flight.status >= 400:
+        return False
+    patience = MOMENT if flight.evidence.is_enough(flight.crowd) else _LONGEST
+    others = (it for it in flight.guesses_beside() if it.scope == flight.scope and 0 < it.started < flight.last_data_at)
+    return time.time() < flight.last_data_at + patience and any(others)
+
+
+def _awaits_usual_ending(flight: Flight) -> bool:
     """Whether to keep back a stream's odd ending until the run's guesses show if this server always ends so.
 
     If those that were beside it have all ended oddly too, one of them goes again, alone, and settles the matter.

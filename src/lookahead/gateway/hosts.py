@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from lookahead.gateway.gate import Gate, Holder
+from lookahead.gateway.likeness import Likeness
 from lookahead.gateway.queueing import Answer, Queueing
 from lookahead.quota.limit import Limit
 
@@ -45,6 +46,7 @@ class Host:
         self._haunted_at = self._strained_at = -math.inf
         self._limit = math.inf
         self._tools: defaultdict[str, Queueing] = defaultdict(Queueing)
+        self.answers: defaultdict[str, Likeness] = defaultdict(Likeness)  # By tool.
         self._queue_room = math.inf  # Guesses that leave a place for a needed call.
         self._queued_at = -math.inf
         self._progress = asyncio.Event()
@@ -104,6 +106,13 @@ class Host:
     def timed_out(self, stamp: Stamp) -> None:
         """With guesses beside it. Half of what the server answered meanwhile would leave it well inside the timeout."""
         self._cut((self._answered - stamp.answered) // 2)
+
+    def was_full(self, guesses: int) -> None:
+        """A call that was sent beside so many guesses has got a busy page."""
+        self._cut(guesses - 1)
+
+    def guesses(self) -> list[Holder]:
+        return list(self._guesses)
 
     def _cut(self, fits: int) -> None:
         self._strained_at = time.monotonic()

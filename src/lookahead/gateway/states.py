@@ -6,6 +6,7 @@
             HELD <──────> FETCHING ──> ANSWERED ──> RETIRED        the script has
 
 A call moves below the line when the script reaches it, and never back. It can be DROPPED until it has its result.
+A result that `vetting` doubts is taken back before it is saved, from EARLY to DEFERRED or from ANSWERED to HELD.
 """
 
 from __future__ import annotations
@@ -32,10 +33,10 @@ MOVES: dict[State, frozenset[State]] = {
     State.PROPOSED: frozenset({State.GUESSING, State.DEFERRED, *_REACHED}),
     State.DEFERRED: frozenset({State.PROPOSED, *_REACHED}),
     State.GUESSING: frozenset({State.EARLY, State.PROPOSED, State.DEFERRED, *_REACHED}),
-    State.EARLY: frozenset({State.ANSWERED}),
+    State.EARLY: frozenset({State.ANSWERED, State.DEFERRED}),
     State.HELD: frozenset(_REACHED),
     State.FETCHING: frozenset({State.ANSWERED, *_REACHED}),
-    State.ANSWERED: frozenset({State.RETIRED}),
+    State.ANSWERED: frozenset({State.RETIRED, State.HELD}),
     State.RETIRED: frozenset(),
     State.DROPPED: frozenset({State.ANSWERED}),  # What the script had read of a stream that it left is still saved.
 }

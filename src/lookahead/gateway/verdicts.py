@@ -33,6 +33,14 @@ def is_turned_away(part: Part) -> bool:
     return part.failure is not None and part.failure.kind in UNSENT
 
 
+def says_nothing(part: Part) -> bool:
+    """Tell whether the first part of an answer is a bare failure, which gives no word of load."""
+    if part.head:
+        is_garbled = part.head.status == 502 and not part.head.version
+        return is_garbled or (part.head.status >= 500 and not may_be_load(part))
+    return part.failure is not None and part.failure.kind in ("connect", "disconnected")
+
+
 def may_be_rate(status: int, cause: Cause) -> bool:
     """Tell whether a refusal that names no time may be for calls that have ended, and not only for those in flight."""
     return cause is Cause.RATE or (status == 429 and cause is not Cause.BUSY)

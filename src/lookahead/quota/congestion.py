@@ -31,6 +31,7 @@ from typing import NamedTuple
 
 from lookahead.dialects.hints import Budget
 from lookahead.quota.budgets import Budgets, Spent
+from lookahead.quota.evidence import Evidence
 from lookahead.quota.footprint import COMMON_PAUSE, EVERY_KEY, SHORT_PAUSE, Footprint, Summary
 from lookahead.quota.footprint import Scope as Scope
 from lookahead.quota.rates import WINDOW
@@ -130,6 +131,7 @@ class Congestion:
         self._refused_keys: dict[int, float] = {}  # When each was last refused in so many words.
         self._acting_keys: dict[int, float] = {}  # When each last had a side effect.
         self.footprint = Footprint()
+        self.effects, self.streams = Evidence(), Evidence()
         self._others: Mapping[str, Signal] = {}
         self._heard: dict[str, int] = {}
         self._rank, self._sharers = 0, 1
