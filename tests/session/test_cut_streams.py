@@ -1,4 +1,4 @@
-"""A stream that stops short with no error, after the script has read its start. On a virtual clock."""
+"""A stream that breaks, or stops short with no error, after the script has read its start. On a virtual clock."""
 
 import asyncio
 import json
@@ -7,7 +7,8 @@ import pytest
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
-from lookahead.core.messages import Arrived, Head, Need, Part, Request
+from lookahead.core.messages import Arrived, Failure, Head, Need, Part, Request
+from lookahead.quota.limit import Limit
 
 pytestmark = pytest.mark.quick
 
@@ -17,6 +18,8 @@ def chunk(reason):
 
 
 WHOLE = chunk("stop")
+BROKEN = Failure("disconnected", "cut")
+OVERLOADED = b'data: {"error": {"type": "overloaded_error"}}\n\n'
 CUTS = {"for load": chunk("abort"), "for an unknown reason": chunk("evicted"), "with no word": b""}
 
 
@@ -29,16 +32,17 @@ class Streams(Provider):
         await asyncio.sleep(0.4)
         yield Part(key, 0, chunk(None), False, Head(200, "OK", (("Content-Type", "text/event-stream"),)))
         await asyncio.sleep(3 if key == "own" else 5)
-        yield Part(key, 1, self.own if key == "own" else self.others if is_in_burst else self.alone, True)
+        ending = self.own if key == "own" else self.others if is_in_burst else self.alone
+        yield Part(key, 1, b"", True, None, ending) if ending is BROKEN else Part(key, 1, ending, True)
 
 
-def last_part(own, others, alone, guesses=3, is_early=False):
+def last_part(own, others, alone, guesses=3, is_early=False, limit=None):
     """Return the last part that the script gets of its own stream."""
 
     async def scenario():
         provider, parts = Streams(), []
         provider.own, provider.others, provider.alone = own, others, alone
-        fleet = Fleet(provider)
+        fleet = Fleet(provider, limit=limit)
         script = fleet.script("run")
         body = b'{"model": "m", "messages": "%s"}'
         script._request = lambda key: Request("POST", "http://provider/v1/chat/completions", (), body % key.encode())
@@ -83,3 +87,18 @@ def test_a_server_that_never_states_an_ending_is_believed(is_early):
 def test_an_ending_that_guesses_did_not_cause_reaches_the_script(own, others, guesses):
     part = last_part(own, others, others, guesses)
     assert (part.data, part.last, part.failure) == (own, True, None)
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize(
+    ("cut", "limit"), [(BROKEN, None), *((cut, Limit(16)) for cut in (BROKEN, OVERLOADED, *CUTS.values()))]
+)
+def test_a_stream_that_fails_while_its_neighbours_succeed_reaches_the_script(cut, limit, is_early):
+    part = last_part(cut, WHOLE, WHOLE, is_early=is_early, limit=limit)
+    assert (part.failure or part.data) == cut
+
+
+@pytest.mark.parametrize("limit", [None, Limit(16)])
+@pytest.mark.parametrize("cut", [BROKEN, OVERLOADED, *CUTS.values()])
+def test_streams_that_fail_together_are_no_answer_even_under_a_quota(cut, limit):
+    assert last_part(cut, cut, WHOLE, limit=limit).failure.kind == "ours"

@@ -172,6 +172,14 @@ def test_random_failures_spare_side_effects(start_sim):
         ask(start_sim(drop_rate=1))
 
 
+def test_only_streams_are_cut_at_random(start_sim):
+    sim = start_sim(cut_rate=1)
+    assert post(sim, CHAT, question(stream=False), "cuts").status_code == 200
+    with pytest.raises(httpx.TransportError):
+        post(sim, CHAT, question(stream=True), "cuts")
+    assert [entry["status"] for entry in sim.log("cuts")] == ["done", "dropped"]
+
+
 def test_big_results(sim):
     assert len(ask(sim, reply="<bytes 5000000>")) == 5_000_000
 

@@ -13,7 +13,8 @@ import click
 
 from lookahead.bench import WORKLOADS
 
-_POSITIVE, _NOT_NEGATIVE, _COUNT = click.FloatRange(0, min_open=True), click.FloatRange(0), click.IntRange(1)
+_POSITIVE, _NOT_NEGATIVE, _SHARE = click.FloatRange(0, 1)
+_COUNT = click.FloatRange(0, min_open=True), click.FloatRange(0), click.IntRange(1)
 
 
 @click.command(context_settings={"show_default": True})
@@ -52,6 +53,8 @@ _POSITIVE, _NOT_NEGATIVE, _COUNT = click.FloatRange(0, min_open=True), click.Flo
 @click.option("--cancellable/--not-cancellable", default=True, help="Whether a hang-up frees its slot, without --sim.")
 @click.option("--simulators", type=_COUNT, default=1, help="Without --sim.")
 @click.option("--scale", type=_POSITIVE, default=0.1, help="Multiplies every latency, without --sim.")
+@click.option("--failure-rate", type=_SHARE, default=0, help="The share of calls that get 503, without --sim.")
+@click.option("--cut-rate", type=_SHARE, default=0, help="The share of streams that are cut halfway, without --sim.")
 @click.option("--watch", is_flag=True, help="Send no load; measure this machine's nodes of --cluster for --seconds.")
 @click.option("--json", "json_file", type=click.File("w", lazy=True), help="Also write every run and sample here.")
 def bench(watch: bool, json_file: IO[str] | None, **options: Any) -> None:

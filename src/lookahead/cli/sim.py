@@ -62,6 +62,7 @@ def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | No
 @click.option("--name", "names", multiple=True, help="A host name for that certificate, besides this machine's.")
 @click.option("--failure-rate", default=0.0, help="The share of model calls and searches that get 503.")
 @click.option("--drop-rate", default=0.0, help="The share of them whose connection is closed with no reply.")
+@click.option("--cut-rate", default=0.0, help="The share of streamed answers whose connection is closed halfway.")
 @click.option("--seed", default=0)
 @click.option(
     "--output",

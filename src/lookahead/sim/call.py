@@ -39,6 +39,9 @@ class Call:
             for index, batch in enumerate(early[:-1]):
                 await self._until(FIRST_TOKEN + (1 - FIRST_TOKEN) * index / (len(early) - 1))
                 await response.prepare(self._request)
+                if self.step.fault == "cut-stream" and index == len(early) // 2:
+                    self._state.end(self._entry, "dropped")
+                    return self._drop(response)
                 await response.write(batch)
                 if self.step.fault == "stall" and not index:
                     await self._released.wait()

@@ -67,6 +67,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     names: tuple[str, ...] = ()
     failure_rate: _Share = 0.0
     drop_rate: _Share = 0.0
+    cut_rate: _Share = 0.0
     seed: int = 0
     output: Literal["auto", "seeded", "random"] = "auto"
     hang_up: Literal["at-once", "late", "never"] = "at-once"

@@ -18,7 +18,7 @@ from lookahead.sim.settings import LIMITS, REAL_LATENCY, Settings, Tool
 Entry = dict[str, Any]
 """One call in the log. docs/simulators.md lists its fields."""
 
-Fault = Literal["drop", "drop-after", "cut", "hold", "stall"]
+Fault = Literal["drop", "drop-after", "cut", "cut-stream", "hold", "stall"]
 
 FIRST_TOKEN = 0.2
 """The share of a call's latency after which its stream begins, or its failure shows."""
@@ -119,6 +119,8 @@ class State:
                 return Step(status=503)
             if self._dice.random() < self.settings.drop_rate:
                 return Step(fault="drop")
+        if tool == "ask" and self.settings.cut_rate and self._dice.random() < self.settings.cut_rate:
+            return Step(fault="cut-stream")
         return Step()
 
     def refusal(self, entry: Entry, input_tokens: int, output_tokens: int) -> Refusal | None:

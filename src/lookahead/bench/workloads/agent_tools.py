@@ -100,6 +100,23 @@ def _background(draw):
     return {"role": "user", "content": "Background: " + _library[start : start + size]}
 
 
+def _stream(messages, temperature):
+    global _answer_id
+    stream = _sdk.chat.completions.create(model="sim", messages=messages, temperature=temperature, stream=True)
+    _answer_id = stream.response.headers["X-Request-Id"]
+    return "".join([chunk.choices[0].delta.content or "" for chunk in stream])
+
+
+def _stream_until_whole(messages, temperature):
+    """The SDK retries a refusal, but not a stream that breaks off."""
+    for _ in range(4):
+        try:
+            return _stream(messages, temperature)
+        except Exception:
+            continue
+    return _stream(messages, temperature)
+
+
 @tool(prefetch=True, quota="model")
 def _ask(prompt, reply, temperature):
     global _answer_id
@@ -108,9 +125,7 @@ def _ask(prompt, reply, temperature):
         draw = zlib.crc32(prompt.encode())
         messages.append(_background(draw))
         if draw >> 31:
-            stream = _sdk.chat.completions.create(model="sim", messages=messages, temperature=temperature, stream=True)
-            _answer_id = stream.response.headers["X-Request-Id"]
-            return "".join([chunk.choices[0].delta.content or "" for chunk in stream])
+            return _stream_until_whole(messages, temperature)
     if _sdk:
         completion = _sdk.chat.completions.create(model="sim", messages=messages, temperature=temperature)
         _answer_id = completion._request_id
