@@ -59,6 +59,39 @@ def test_a_batch_gains_from_the_room_that_there_is(limits, gain):
     assert not ours.errors and not ours.provider.too_soon() and 200 / ours.batches[0] > gain
 
 
+class Whimsical(Provider):
+    """Refuses every eighth request for 0.2 s, whatever its load."""
+
+    def _refusal(self, now, tokens):
+        return (429, 0.2) if len(self.log) % 8 == 4 else None
+
+
+def test_stray_refusals_delay_only_their_own_calls():
+    async def scenario(fleet):
+        return await (script := fleet.script("batch")).batch(120), script.errors
+
+    seconds, errors = play(scenario, Whimsical())
+    assert not errors and seconds < 6
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_guesses_are_back_soon_after_an_outage(gateways):
+    async def scenario(fleet):
+        chains = [asyncio.create_task(fleet.script(f"chain{number}").chain(200)) for number in range(20)]
+        batches = [asyncio.create_task(fleet.script(f"batch{number}").batch(3000)) for number in range(2)]
+        await asyncio.sleep(20)
+        provider.slots = 0
+        await asyncio.sleep(60)
+        provider.slots = 1000
+        await asyncio.sleep(15)
+        for task in chains + batches:
+            task.cancel()
+        return provider.live
+
+    provider = Provider(latency=(3, 7), retry_after=2)
+    assert play(scenario, provider, gateways, Limit(80 // gateways)) > 70
+
+
 def test_side_effects_are_left_room_once_a_limit_is_known():
     async def scenario(fleet):
         batch, effects = fleet.script("batch"), fleet.script("effects")

@@ -11,6 +11,9 @@ seat kept for each run. The window then widens in steps. Two things decide how n
 - A run is *exposed* if it has gained too little from lookahead to sit out a refusal and still be as fast as plain
   Python. While one is about, the steps are slow, and guesses in flight that do not fit are hung up on.
 
+Refusals that an `Episode` shows to be stray, or an outage, set no window: the provider is calm again once they end.
+After stray ones, a lone refusal delays only its own call.
+
 A pause of over ten seconds is one key's and model's, and guesses for any other go on as if the provider were calm.
 Where side effects share a key with guesses, and its limit is unknown, one refusal ends the guessing for ten minutes.
 
@@ -31,6 +34,7 @@ from typing import NamedTuple
 
 from lookahead.dialects.hints import Budget
 from lookahead.quota.budgets import Budgets, Spent
+from lookahead.quota.episode import Episode
 from lookahead.quota.evidence import Evidence
 from lookahead.quota.footprint import COMMON_PAUSE, EVERY_KEY, SHORT_PAUSE, Footprint, Summary
 from lookahead.quota.footprint import Scope as Scope
@@ -46,6 +50,7 @@ _WORKED = 0.5  # Likewise.
 _NEWS = 0.5  # A pause that grows by this much is worth telling the other gateways.
 _MOST_SCOPES = 16
 _QUIET = 60.0
+_BETWEEN_OUTAGES = 300.0  # One that comes back sooner is more likely a limit by the minute.
 _BESIDE_OTHERS, _BEFORE_OTHERS = 16, 32
 _GAP = 0.03  # A run takes about this long to come back with its next call.
 _GRACE = 0.1
@@ -125,6 +130,9 @@ class Congestion:
         self._refused_at = 0  # The calls and seats that we had then.
         self._left = 0  # Calls that it had taken then, and that have ended since.
         self._base = self._extra = self._strikes = self._alarms = 0
+        self._episode: Episode | None = None  # Since the provider was last calm.
+        self._has_strays = False
+        self._outage_at = -math.inf  # When the last one ended.
         self._is_clearing = False  # A needed call has been refused twice.
         self._refused: dict[Scope, tuple[float, float]] = {}  # When each one's pause ends, and how long it was.
         self._troubled: dict[int, float] = {}  # When each key was last paused, since the provider was calm.
@@ -184,7 +192,11 @@ class Congestion:
     def refused(self, call: Hashable, now: float, retry_after: float | None, scope: Scope = _UNKNOWN) -> None:
         """The provider has no room for this call. Give `ended` next."""
         _remember(self._refused_keys, scope.key, now)
-        self._back_off(call, now, retry_after, scope)
+        self._advance(now)
+        if self._has_strays and (retry_after or 0.0) <= SHORT_PAUSE:
+            self.doubted(call, now, scope)
+        else:
+            self._back_off(call, now, retry_after, scope)
 
     def _back_off(self, call: Hashable, now: float, retry_after: float | None, scope: Scope) -> None:
         self._advance(now)
@@ -192,7 +204,11 @@ class Congestion:
         sent.refused = True
         self.footprint.refused(call)
         seconds = min(min(1.0, self.typical) if retry_after is None else retry_after, LONGEST_PAUSE)
-        if sent.at > self._began:  # Otherwise it was on its way when the last refusal came, and is the same news.
+        if self.phase is Phase.CALM:
+            self._episode = Episode(now, sent.number, sent.level)
+        if self._episode:
+            self._episode.refused(now)
+        if sent.at > self._began or self.phase is Phase.CALM:  # Or else it is the last refusal's news.
             was_probing = sent.level > self._proven or (0 < self._ceiling <= sent.level)
             self._alarms += 1
             self._stop(now, shrank=self.phase is Phase.STOPPED or not was_probing)
@@ -231,6 +247,8 @@ class Congestion:
         self.footprint.ended(call, now, self.least_work)
         if answered:
             self._answers += 1
+            if self._episode:
+                self._episode.answered(sent.number, sent.level)
             self.typical += (max(0.01, now - sent.at) - self.typical) / min(self._answers, 16)
             if sent.at > self._began:
                 self._proven = max(self._proven, sent.level)
@@ -245,6 +263,8 @@ class Congestion:
         self._rank, self._sharers = sum(name < me for name in rivals), len(rivals) + 1
         for name, signal in others.items():
             if signal.alarms and signal.alarms != self._heard.get(name) and (signal.pause or name in self._heard):
+                if self.phase is Phase.CALM:
+                    self._episode = Episode(now, next(self._numbers), len(self._calls))
                 if self.phase is not Phase.STOPPED or signal.shrank:
                     self._stop(now, signal.shrank)
                 self._pause(now, signal.pause)
@@ -354,7 +374,7 @@ class Congestion:
         if self.phase is not Phase.STOPPED:
             self._strikes = min(self._strikes + 1, _MOST_STRIKES) if self.phase is Phase.RETURNING else 0
             self._hold_until, self.footprint.stake = now + _BRIEF_HOLD * self.typical * shrank, 0.0
-            self._is_clearing = False
+            self._is_clearing = self._has_strays = False
         self.phase, self._began, self._proven, self._left = Phase.STOPPED, now, 0, 0
         self._ceiling, self._refused_at = 0 if shrank else len(self._calls), len(self._calls) + len(self._between)
 
@@ -382,10 +402,13 @@ class Congestion:
                 self._ceiling = 0
             self._base = max(self._seats(), int(self._ceiling * (1 - _MARGIN)))
             self._extra = 0 if self._ceiling or self._all_exposed() else 2
+            self._has_strays = self._was_stray()
         if self.phase is not Phase.RETURNING:
             return
-        if now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
-            self.phase, self._ceiling = Phase.CALM, math.inf
+        if is_back := self._is_back_from_outage(now):
+            self._outage_at = now
+        if self._has_strays or is_back or now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
+            self.phase, self._ceiling, self._episode = Phase.CALM, math.inf, None
             self._troubled.clear()
         elif self._bound_at >= self._stepped and now - self._stepped >= self._step_seconds():
             # A guess that tries one more place must not take it from an exposed run that is between two calls.
@@ -395,6 +418,20 @@ class Congestion:
             self._extra += max(1, self._extra if is_hurried else self._extra // 2)
             self._stepped = now
             self._strikes -= self._strikes > 0 and self._window() > self._refused_at  # The provider has recovered.
+
+    def _was_stray(self) -> bool:
+        """At the end of a pause. Only the first of an episode can show that."""
+        if not self._episode or self._strikes or self._is_clearing or self._stake > SHORT_PAUSE:
+            return False
+        return self._episode.is_stray((call.number, call.level) for call in self._calls.values() if not call.refused)
+
+    def _is_back_from_outage(self, now: float) -> bool:
+        if not (self._episode and self._episode.was_outage()) or self._limits_a_rate():
+            return False
+        if now < self._until + SHORT_PAUSE or now < self._outage_at + _BETWEEN_OUTAGES:
+            return False
+        taken = (call for call in self._calls.values() if self._began < call.at < now - SHORT_PAUSE)
+        return bool(self._proven) or any(not call.refused for call in taken)
 
     def _step_seconds(self) -> float:
         if self._all_exposed():
