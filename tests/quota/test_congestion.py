@@ -105,7 +105,8 @@ def test_under_any_schedule_retry_after_is_obeyed_and_calm_comes_back(seed):
             flying[call] = False
         elif roll < 0.61:
             refuse(congestion, [call], now, wait := dice.uniform(0, 2))
-            quiet_until = max(quiet_until, now + wait)
+            if not (congestion._has_strays and congestion.phase is Phase.CALM):  # Then it holds for its own call.
+                quiet_until = max(quiet_until, now + wait)
             del flying[call]
         elif roll < 0.615:
             alarms, wait = alarms + 1, dice.uniform(0.1, 2)

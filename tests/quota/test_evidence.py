@@ -25,7 +25,7 @@ def test_rare_failures_are_never_blamed_under_a_quota():
 
 
 def test_common_failures_that_do_not_rise_with_guesses_are_mostly_not_blamed():
-    assert blamed_share(lambda dice, _: dice.random() < 0.5, least=1, calls=2000) < 0.25  # Some have no calm to compare.
+    assert blamed_share(lambda dice, _: dice.random() < 0.5, least=1, calls=2000) < 0.25
 
 
 def test_failures_above_a_limit_are_always_blamed():

@@ -165,6 +165,36 @@ def test_a_side_effect_fails_beside_guesses_with_no_word_of_load(kind, alone, gu
     assert play(scenario, Dropping(kind=kind)) == (alone if guesses == 1 else "parked")
 
 
+@pytest.mark.parametrize("kind", ["connect", "connect_timeout"])
+def test_a_side_effect_that_guesses_kept_from_connecting_goes_again(kind):
+    class Full(Provider):
+        async def send(self, key, request, *args, **options):
+            if key == "order" and self.live:
+                await asyncio.sleep(1)
+                yield Part(key, 0, b"", True, None, Failure(kind, ""))
+                return
+            async for part in super().send(key, request, *args, **options):
+                yield part
+
+    async def scenario(fleet):
+        (run := Run(fleet, "run")).guess(run.keys(10))
+        await asyncio.sleep(2.5)
+        return await outcome(run, "order")
+
+    provider = Full(latency=(3, 3))
+    assert (play(scenario, provider), [each.key for each in provider.log].count("order")) == (200, 1)
+
+
+def test_a_request_that_always_fails_stops_no_guesses():
+    async def scenario(fleet):
+        (run := Run(fleet, "run")).guess(keys := run.keys(16))
+        answers = [await run.ask(key) for key in keys]
+        return [status for status, _ in answers], sum(seconds for _, seconds in answers)
+
+    statuses, seconds = play(scenario, Scripted(lambda key: int(key.split()[1]) % 4 == 2 and (502, (), {})))
+    assert statuses == [200, 200, 502, 200] * 4 and seconds < 1
+
+
 def test_a_read_that_times_out_long_after_another_gateways_guesses_goes_only_once_more():
     async def scenario(fleet):
         run = await guess_wrongly(fleet, 3, 20)

@@ -231,4 +231,5 @@ def test_a_rare_failure_among_other_runs_guesses_reaches_the_script(failure):
         return [await run.order(item) for item in range(10)][-1]
 
     answers = iter([*[OK] * 9, failure])
-    assert play(scenario, Uneven(prose, others=60, order=lambda _: next(answers))) == getattr(failure, "status", failure)
+    site = Uneven(prose, others=60, order=lambda _: next(answers))
+    assert play(scenario, site) == getattr(failure, "status", failure)

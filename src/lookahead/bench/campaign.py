@@ -73,9 +73,9 @@ def _own_cluster(options: Options, folder: Path) -> Iterator[config.Config]:
 
 def _own_simulator(options: Options) -> Simulator:
     real: dict[str, Any] = {"tls": True, "tokens_per_second": TOKENS_A_SECOND} if options.profile == "realistic" else {}
-    faults = {"failure_rate": options.failure_rate, "cut_rate": options.cut_rate}
+    faults: dict[str, Any] = {"failure_rate": options.failure_rate, "cut_rate": options.cut_rate}
     hang_up = "at-once" if options.cancellable else "never"
-    return Simulator(scale=options.scale, output="seeded", hang_up=hang_up, **real | faults)
+    return Simulator(scale=options.scale, output="seeded", hang_up=hang_up, **real, **faults)
 
 
 def _is_realistic(sim: SimClient) -> bool:

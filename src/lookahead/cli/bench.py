@@ -13,8 +13,8 @@ import click
 
 from lookahead.bench import WORKLOADS
 
-_POSITIVE, _NOT_NEGATIVE, _SHARE = click.FloatRange(0, 1)
-_COUNT = click.FloatRange(0, min_open=True), click.FloatRange(0), click.IntRange(1)
+_POSITIVE, _NOT_NEGATIVE, _COUNT = click.FloatRange(0, min_open=True), click.FloatRange(0), click.IntRange(1)
+_SHARE = click.FloatRange(0, 1)
 
 
 @click.command(context_settings={"show_default": True})

@@ -52,6 +52,7 @@ class Retries:
 
     def __init__(self) -> None:
         self.not_before = 0.0  # On the monotonic clock.
+        self.status = 0  # Of its last try.
         self._refused: Flight | None = None  # Its last try, if that was told to wait for long.
         self._failures = self._refusals = self._resends = 0
         self._gives_up_at: float | None = None
@@ -92,7 +93,9 @@ class Retries:
             is_first, self._gives_up_at = not self._gives_up_at, self._gives_up_at or now + LONGEST_PAUSE
             is_in_time = now + (flight.retry_after or 0) <= self._gives_up_at
             return is_in_time and (flight.blames_guesses(is_first) or flight.blames_estimates())
-        if verdict in (Verdict.FAILED, Verdict.LASTING) or self._resends >= _MOST_RESENDS:
+        if verdict in (Verdict.FAILED, Verdict.LASTING) or self._has_own_error(flight):
+            return False
+        if self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:
             return self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
@@ -105,6 +108,11 @@ class Retries:
         if flight.is_broken and self._resends and not flight.host:
             return may_pass and flight.blame.had_company_under_quota(flight, _LATELY)
         return may_pass and flight.blame.had_company(flight, _LATELY, is_fresh=was_test)
+
+    def _has_own_error(self, flight: Flight) -> bool:
+        """Tell whether it has failed in the same way again at a calm provider. Only a try alone may then follow."""
+        is_calm = all(gate.quota.congestion.phase is Phase.CALM for gate in _gates_at(flight))
+        return flight.verdict is Verdict.DOUBTFUL and flight.fails_as_before and is_calm
 
     def _blames_guesses_for_timeout(self, flight: Flight) -> bool:
         """For guesses under a declared quota, of which its `Host` knows nothing."""
@@ -125,6 +133,8 @@ class Retries:
         if flight.verdict is Verdict.REFUSED:
             self._refusals += _BILLED_REFUSAL if flight.status < 400 else 1
             return 0.0 if self._refusals <= _MOST_REFUSALS else None  # The congestion controller keeps it back.
+        if self._has_own_error(flight):
+            return None
         self._failures += 1
         # A server works on, and bills for, a call that has timed out. Another try would most likely time out too.
         if flight.verdict is Verdict.TIMED_OUT or flight.is_too_large or self._failures > len(_BACK_OFF):
@@ -184,6 +194,7 @@ class Retries:
             self._stopped = None
 
     def _obey(self, flight: Flight) -> None:
+        self.status = flight.status
         self._refused = flight if (flight.retry_after or 0.0) > COMMON_PAUSE else None
         if flight.retry_after and flight.retry_after <= LONGEST_PAUSE:
             self.not_before = time.monotonic() + flight.retry_after

@@ -179,30 +179,36 @@ class Congestion:
         """The rate-limit headers of a response."""
         self._budgets.note(self._calls[call].key, budgets, self._calls[call].spent, now)
 
-    def doubted(self, call: Hashable, now: float, scope: Scope = _UNKNOWN) -> bool:
-        """A call failed as a healthy server's also do now and then. Returns whether it is a refusal."""
-        sent = self._calls[call]
-        sent.refused = True
-        self.footprint.refused(call)
-        self._doubts.append(place := sent.number)
-        if is_refusal := sum(abs(place - other) < _NEIGHBOURS for other in self._doubts) >= _DOUBTS:
+    def doubted(self, call: Hashable, now: float, scope: Scope = _UNKNOWN, is_news: bool = True) -> bool:
+        """A call failed as a healthy server's also do now and then. Returns whether it is a refusal.
+
+        A request that fails as it did before is no news, since that may be its own error.
+        """
+        self._note_failure(call)
+        if is_refusal := is_news and self._is_one_of_many(call):
             self._back_off(call, now, None, scope)
         return is_refusal
+
+    def _note_failure(self, call: Hashable) -> None:
+        self._calls[call].refused = True
+        self.footprint.refused(call)
+
+    def _is_one_of_many(self, call: Hashable) -> bool:
+        """Count a failure, and tell whether several of the calls that were sent around it have failed too."""
+        self._doubts.append(place := self._calls[call].number)
+        return sum(abs(place - other) < _NEIGHBOURS for other in self._doubts) >= _DOUBTS
 
     def refused(self, call: Hashable, now: float, retry_after: float | None, scope: Scope = _UNKNOWN) -> None:
         """The provider has no room for this call. Give `ended` next."""
         _remember(self._refused_keys, scope.key, now)
+        self._note_failure(call)
         self._advance(now)
-        if self._has_strays and (retry_after or 0.0) <= SHORT_PAUSE:
-            self.doubted(call, now, scope)
-        else:
+        if not self._has_strays or (retry_after or 0.0) > SHORT_PAUSE or self._is_one_of_many(call):
             self._back_off(call, now, retry_after, scope)
 
     def _back_off(self, call: Hashable, now: float, retry_after: float | None, scope: Scope) -> None:
         self._advance(now)
         sent = self._calls[call]
-        sent.refused = True
-        self.footprint.refused(call)
         seconds = min(min(1.0, self.typical) if retry_after is None else retry_after, LONGEST_PAUSE)
         if self.phase is Phase.CALM:
             self._episode = Episode(now, sent.number, sent.level)

@@ -24,6 +24,7 @@ from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.fairness import ANYONE, FairQueue, Owner
 from lookahead.quota.limit import SLOWEST_SECONDS, Limit
+from lookahead.quota.patrons import Patrons
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Appetite, Charge, Rates
 from lookahead.quota.seats import Seats
@@ -146,6 +147,7 @@ class Quota(Generic[H]):
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
         self.seats = Seats()  # Tell it when a run will need no slot. It hears of runs and their calls from here.
+        self.patrons = Patrons()  # Tell it of each run that opens, and of its first call here.
         self._joining: dict[str, Owner] = {}
         self._dozing: dict[str, float] = {}  # When each run wakes that fell asleep while it was joining.
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
