@@ -7,7 +7,7 @@ import pytest
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
-from lookahead.core.messages import Arrived, Failure, Head, Need, Part, Request
+from lookahead.core.messages import Arrived, Failure, Head, Need, Output, Part, Request
 from lookahead.quota.limit import Limit
 
 pytestmark = pytest.mark.quick
@@ -102,3 +102,23 @@ def test_a_stream_that_fails_while_its_neighbours_succeed_reaches_the_script(cut
 @pytest.mark.parametrize("cut", [BROKEN, OVERLOADED, *CUTS.values()])
 def test_streams_that_fail_together_are_no_answer_even_under_a_quota(cut, limit):
     assert last_part(cut, cut, WHOLE, limit=limit).failure.kind == "ours"
+
+
+@pytest.mark.parametrize("has_printed", [False, True])
+def test_a_cluster_asks_again_for_a_spoilt_stream_that_has_had_no_consequence(has_printed):
+    async def scenario():
+        provider, parts, cuts = Streams(own=BROKEN, others=BROKEN, alone=WHOLE), [], []
+        fleet = Fleet(provider)
+        session = (script := fleet.script("run")).session
+        session.asks_first, session.on_stream_cut = True, lambda: cuts.append(True)
+        session._send = lambda message: type(message) is Arrived and parts.append(message.part)
+        session.receive(Need("own", CALL, script._request("own")))
+        script.guess(script.keys(3))
+        await asyncio.sleep(1)
+        if has_printed:
+            session.receive(Output(1, 0, b"Once upon"))
+        await asyncio.sleep(15)
+        await fleet.close()
+        return bool(cuts), [part.failure.kind for part in parts if part.key == "own" and part.last]
+
+    assert run_virtually(scenario()) == ((False, ["ours"]) if has_printed else (True, []))
