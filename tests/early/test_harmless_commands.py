@@ -136,6 +136,24 @@ def test_on_a_cluster_they_overlap_past_changes_to_the_runs_folder(provider, clu
     overlap_of_the_last_calls(provider, "subprocess.run(['touch', f'page{number}'])", cluster=cluster)
 
 
+def test_a_resume_does_not_miss_the_watcher(provider, tmp_path):
+    source = """
+        for number in range(4):
+            print(text(ask(f"q{number}")))
+            os.system("true")
+            if number == 2 and "CRASH" in os.environ:
+                os.kill(os.getpid(), 9)
+    """
+    provider.answer = lambda request: {"text": request.prompt}
+    how = {"options": ["--run-id", "resumed"], "run": "resumed", "cwd": tmp_path}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("CRASH", "1")
+        assert provider.run(source, **how).code == -9
+    outcome = provider.run(source, **how)
+    assert (outcome.code, outcome.stdout.split()) == (0, ["q0", "q1", "q2", "q3"]), outcome.stderr
+    assert provider.prompts().count("q0") == 1
+
+
 CHANGES = {
     "a file": "subprocess.run(['touch', WEIGHTS])",
     "a request": "subprocess.run([sys.executable, '-c', LOAD])",

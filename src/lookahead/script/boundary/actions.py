@@ -38,10 +38,12 @@ class Actions:
         scope = steps.scope.get()
         for path in paths:
             self._writes.changing(path, is_counted=not scope.body or any(body.write for body in scope.bodies()))
-            self._writes.exposure.changing(absolute(path), is_in_tool=bool(scope.body))
+            with steps.quiet:
+                self._writes.exposure.changing(absolute(path), is_in_tool=bool(scope.body))
         if kind == audit.DATABASE and isinstance(subject, (str, bytes, os.PathLike)):
             self._writes.connecting(database := absolute(_file_of(os.fsdecode(subject))), scope.body)
-            self._writes.exposure.changing(database, is_in_tool=bool(scope.body))
+            with steps.quiet:
+                self._writes.exposure.changing(database, is_in_tool=bool(scope.body))
         if kind == audit.PROCESS and self._tools.limited:
             programs.expect(self._link)
         if kind == audit.SOCKET:

@@ -9,13 +9,13 @@ from __future__ import annotations
 
 import os
 import posix
-from _io import FileIO
 from contextlib import suppress
 from stat import S_ISREG
 from time import monotonic
 
 from lookahead.core.identity import DOUBTED, FIXED, LOCAL_FILES, MISLED, TRUSTED, UNTRIED, model_server_in, models_at
 from lookahead.dialects.published import KEY_VARIABLES
+from lookahead.script.files import raw
 from lookahead.script.ordering import disks
 from lookahead.transport.digests import account_of, may_be_data
 from lookahead.transport.routes import host_of
@@ -99,8 +99,7 @@ class Keys:
 def _script(path: str) -> bytes:
     with suppress(OSError, ValueError):
         if S_ISREG((status := posix.stat(path)).st_mode) and status.st_size <= _LONGEST_SCRIPT:
-            with FileIO(path) as file:
-                return file.readall()
+            return b"".join(raw.read_file(path))
     return b""
 
 
@@ -111,7 +110,7 @@ def _has_word(text: bytes, word: bytes) -> bool:
 
 
 class Exposure:
-    """Call all but `changing`, `made_folder` and `give_away` with the runtime quiet."""
+    """Call what looks at files or hosts with the runtime quiet."""
 
     def __init__(self, journal: Journal, own_folder: str | None) -> None:
         """`own_folder` is that of a cluster run, which no other machine mounts."""
@@ -123,6 +122,7 @@ class Exposure:
 
         self._changed: dict[str, object] = {}  # Files that may have changed since the last lookup, and how they were.
         self._unread: dict[str, tuple[int, ...]] = {}  # By path: its `unread_state`, since before any early lookup.
+        self._notes_reads: dict[int, bool] = {}  # By device.
         self._has_hidden = self._has_lost_track = False  # Since then, a secret folder has changed, or been told.
 
         self._hosts: dict[str, str] = {}  # Of the model servers that the script has asked, and that can change.
@@ -181,7 +181,9 @@ class Exposure:
         if matters and self._journal.ledger.last_write((LOCAL_FILES,)) <= settled:
             self._journal.news((LOCAL_FILES,))
         for path, state in doubtful.items():
-            self._unread[path] = state if state and disks.notes_reads(path) else ()
+            if state and state[0] not in self._notes_reads:
+                self._notes_reads[state[0]] = disks.notes_reads(path)
+            self._unread[path] = state if state and self._notes_reads[state[0]] else ()
         if states or self._has_hidden:
             self._journal.judge_files(matters)
         self._has_hidden = False
