@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 
 _SCRIPT, _COMMAND = "script", "command"
 _SHORTEST_KEY, _LONGEST_SCRIPT, _MOST_WORDS = 16, 1 << 16, 16
+_SCRIPT_ENDINGS = "", ".sh", ".bash", ".zsh", ".py", ".js", ".mjs", ".ts", ".rb", ".pl"
 _SECONDS_A_SYSTEM_CALL, _SECONDS_A_TRACER = 40e-6, 0.003
 
 
@@ -97,6 +98,9 @@ class Keys:
 
 
 def _script(path: str) -> bytes:
+    """Return the file's text if it may be a script. `raw` reads it without costing the script its locks on it."""
+    if os.path.splitext(path)[1] not in _SCRIPT_ENDINGS:
+        return b""
     with suppress(OSError, ValueError):
         if S_ISREG((status := posix.stat(path)).st_mode) and status.st_size <= _LONGEST_SCRIPT:
             return b"".join(raw.read_file(path))
