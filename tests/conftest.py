@@ -14,11 +14,12 @@ pytest.register_assert_rewrite("support")
 
 from support.clusters import running_cluster  # noqa: E402
 from support.scripts import Scripts  # noqa: E402
+from support.stalls import changes_for  # noqa: E402
 
 from lookahead.sim.process import Simulator  # noqa: E402
 from lookahead.sim.settings import REAL_LATENCY  # noqa: E402
 
-pytest_plugins = ["support.tiers"]
+pytest_plugins = ["support.stalls", "support.tiers"]
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
@@ -57,8 +58,8 @@ def start_sim():
 
 
 @pytest.fixture
-def scripts(tmp_path, sim):
-    with closing(Scripts(tmp_path, sim)) as running:
+def scripts(tmp_path, sim, request):
+    with closing(Scripts(tmp_path, sim, changes_for(request.node))) as running:
         yield running
 
 

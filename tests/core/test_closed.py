@@ -3,7 +3,6 @@
 import textwrap
 
 import pytest
-from support.scripts import NO_STALLS
 from support.waves import check_waves
 
 from lookahead.core import chance
@@ -14,15 +13,14 @@ HEAD = """
 import collections, json, os, random, re, socket, statistics, time
 LIMIT, SEEN, counts = 3, [], collections.Counter()
 """
-BY_SOCKET = f"""
+BY_SOCKET = """
 import json, os, random, socket
-{NO_STALLS}
 from lookahead import tool
 PORT, STYLE = int(os.environ["WAVES"].rpartition(":")[2]), "plain"
 
 @tool(prefetch=True)
 def query(prompt):
-    body = json.dumps([f"{{STYLE}} {{prompt}}", None]).encode()
+    body = json.dumps([f"{STYLE} {prompt}", None]).encode()
     with socket.create_connection(("127.0.0.1", PORT)) as link:
         link.sendall(b"POST /ask HTTP/1.0\\r\\nContent-Length: %d\\r\\n\\r\\n%s" % (len(body), body))
         reply = link.makefile("rb").read()

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import httpx
 import pytest
-from support.scripts import NO_STALLS
 from support.waves import check_waves
 
 
@@ -109,4 +108,4 @@ def post(prompt):
     return httpx.post(os.environ["WAVES"] + "/ask", json=[prompt, None], trust_env=False, timeout=60).json()
 print([post(f"q{i}") for i in range(4)])
 """
-    check_waves(scripts, NO_STALLS + source, [4])
+    check_waves(scripts, source, [4])

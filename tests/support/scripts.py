@@ -17,14 +17,14 @@ from typing import NamedTuple
 from lookahead.bench import TOOLS
 from lookahead.sim.client import most_at_once as overlap
 from lookahead.sim.settings import EFFECTS
+from support.stalls import launcher
 
 __all__ = ["LOOKAHEAD", "NO_STALLS", "Outcome", "Scripts", "overlap"]
 
 LOOKAHEAD = (sys.executable, "-m", "lookahead")
 # Tests make the attempts of one run go different ways by these variables.
 STEERING = "STOP FIRST HANGS SIGNAL KILLS GO FAIL FAILS MEANWHILE NAP WAIT WAITS BY BANNER LACKING FULL"
-# A line for a script whose early lookups are counted. They are made again after a wait, and the runtime has to take
-# it for one if the machine stalls, or if a kernel's lock takes the core from a script that has opened a socket.
+# A line that does for a script on a cluster what the mark `no_stalls` does for a local run.
 NO_STALLS = (
     "from lookahead.script.ordering import brief_waits as _brief, waits as _waits; "
     "_waits._BLOCKED, _brief.has_waited_since = 100, lambda *_: False"
@@ -43,8 +43,9 @@ class Outcome(NamedTuple):
 class Scripts:
     """Each command gets a fresh working folder and a fresh name in the simulator's log, unless it is given one."""
 
-    def __init__(self, root, sim):
-        self.sim = sim
+    def __init__(self, root, sim, changes):
+        """`lookahead run` gets these `changes`, as in `stalls.launcher`."""
+        self.sim, self.changes = sim, changes
         self._root = root
         self.folder, self.state, self._tools = root / "scripts", root / "state", root / "tools"
         for folder in (self.folder, self._tools):
@@ -65,7 +66,8 @@ class Scripts:
         own = {"LOOKAHEAD_STATE": str(self.state), "LOOKAHEAD_IGNORE_VARIABLES": STEERING, "PYTHONPATH": path}
         return os.environ | self.sim.env(run) | own
 
-    def start(self, *arguments, program=LOOKAHEAD, env=None, run=None, cwd=None, **popen):
+    def start(self, *arguments, program=None, env=None, run=None, cwd=None, **popen):
+        program = program or (launcher(self.changes) if self.changes and arguments[:1] == ("run",) else LOOKAHEAD)
         run, cwd = run or uuid.uuid4().hex, Path(cwd or tempfile.mkdtemp(dir=self._root, prefix="cwd-"))
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         process = subprocess.Popen(

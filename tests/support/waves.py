@@ -2,9 +2,10 @@
 
 import json
 import os
-import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from support.stalls import launcher
 
 PATIENCE = float(os.environ.get("WAVE_PATIENCE", 20))
 TOOLS = """
@@ -42,22 +43,15 @@ if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
 """
 # Trials, and guesses at a branch that stays undecided, depend on how far apart a wave's answers happen to arrive.
 # Whether a tool on a socket is overlapped from its first call depends on how soon the sidecar starts.
-UNTIMED = """
-from lookahead.__main__ import main
-from lookahead.agent import policy, trials
-from lookahead.script.calls import body
-body._AGENT_STARTS_IN *= 30
-policy.PATIENCE *= 1e9
-trials.Trials.is_due = lambda *_: False
-{}
-main()
-"""
+UNTIMED = {
+    "agent.policy": "PATIENCE *= 1e9",
+    "agent.trials": "Trials.is_due = lambda *_: False",
+    "script.calls.body": "_AGENT_STARTS_IN = 60",
+}
 # A pass that has seen only some answers of a wave may rightly bet on the rest. So its sure calls start as usual, and
 # its doubtful ones wait for a pass that has seen them all.
 NO_BETS_WITHIN_A_WAVE = """
-from lookahead.agent import knowledge
-
-class Knowledge(knowledge.Knowledge):
+class Knowledge(Knowledge):
     def __init__(self, *args):
         super().__init__(*args)
         self.heard, self.saw_part, self.owes_pass = {}, False, False
@@ -80,12 +74,12 @@ class Knowledge(knowledge.Knowledge):
         self.saw_part, self.owes_pass = self.has_part(), False
 
     def take_report(self, report):
+        from lookahead.agent import policy
+
         is_outdated = super().take_report(report)
         self.owes_pass = has_bets = self.saw_part and any(odds < policy.SURE for _, odds in report.wanted.values())
         self.wake_if_whole()
         return is_outdated or has_bets
-
-knowledge.Knowledge = Knowledge
 """
 
 
@@ -161,8 +155,8 @@ def check_server(scripts, source, server_for, snapshot_after=0, wasted=0, stdin=
     with server_for(plain_server.asked) as server:
         env = {**server.env, "SNAPSHOT_AFTER": str(snapshot_after), "LOOKAHEAD_DEBUG": "1"}
         # A wrong guess may be hung up on, and then its wave would never be whole.
-        untimed = UNTIMED.format("" if wasted else NO_BETS_WITHIN_A_WAVE)
-        program = {} if timed else {"program": [sys.executable, "-c", untimed]}
+        untimed = UNTIMED | ({} if wasted else {"agent.knowledge": NO_BETS_WITHIN_A_WAVE})
+        program = {} if timed else {"program": launcher(scripts.changes | untimed)}
         ahead = scripts.ahead(script, options=["--run-id=waves", *options], env=env, stdin=stdin, **program)
     assert (ahead.code, ahead.stdout) == (0, plain.stdout), ahead.stderr
     unneeded = len(server.asked) - len(plain_server.asked)

@@ -4,7 +4,6 @@ import textwrap
 import threading
 
 import pytest
-from support.scripts import NO_STALLS
 from transport.holding_server import HoldingServer
 from transport.test_giving_up import START
 
@@ -167,7 +166,6 @@ def test_a_stream_of_events_that_is_read_whole_is_asked_again(run, server):
 @pytest.mark.parametrize(("method", "copies"), [("read", 1), ("readline", 2)])
 def test_only_a_stream_that_is_left_unfinished_makes_early_lookups_stale(run, server, method, copies):
     source = f"""
-        {NO_STALLS}
         urllib.request.urlopen(URL + "/await/release/a").read()
         urllib.request.urlopen(URL + "/stream/b").{method}()
         urllib.request.urlopen(URL + "/later").read()

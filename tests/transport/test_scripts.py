@@ -6,7 +6,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from support.scripts import NO_STALLS, overlap
+from support.scripts import overlap
 from support.waiting import wait_until
 from transport.odd_server import CLOSED, KEPT_OPEN, reply
 
@@ -167,14 +167,13 @@ def together(server, count, body, *headers):
     return slowly(body, *headers)
 
 
-FETCH = f"""
+FETCH = """
         import sys, uuid, httpx
         from lookahead import tool
-        {NO_STALLS}
         client = httpx.Client(base_url=sys.argv[1], timeout=100, trust_env=False)
         @tool(prefetch=True)
         def fetch(n, **headers):
-            return client.get("/page", params={{"n": n}}, headers=headers).text
+            return client.get("/page", params={"n": n}, headers=headers).text
 """
 
 
