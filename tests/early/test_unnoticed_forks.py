@@ -136,6 +136,40 @@ def test_a_snapshot_that_is_stuck_on_another_threads_lock_is_replaced(world, scr
     """)
 
 
+def test_a_snapshot_that_needs_a_module_which_another_thread_was_importing_is_replaced(world):
+    world.run("""
+        import importlib.machinery
+        from lookahead.core import marks
+        runtime, has_begun = marks.runtime, []
+
+        class Slow:
+            def create_module(self, spec):
+                has_begun.append(True)
+                while not (runtime.liaison.shadowed and not runtime.steps.quiet.threads):
+                    time.sleep(0.01)
+                raise ImportError
+
+            def exec_module(self, module):
+                pass
+
+            def find_spec(self, name, path, target):
+                if name == "greenlet" and not has_begun:
+                    return importlib.machinery.ModuleSpec(name, self)
+
+        def load():
+            try:
+                import greenlet
+            except ImportError:
+                pass
+
+        sys.modules.pop("greenlet", None), sys.meta_path.insert(0, Slow())
+        threading.Thread(target=load).start()
+        while not has_begun:
+            pass
+        ask("first")
+    """)
+
+
 def test_an_open_in_a_pass_does_not_fail_because_its_snapshot_is_slow_to_allow_it(world, scripts):
     """C code does not try again after a signal, whether it lists a folder or loads an extension."""
     source = "import os\nCOUNT = sum(len(os.listdir(os.path.dirname(__file__))) for _ in range(6))"

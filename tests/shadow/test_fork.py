@@ -64,6 +64,7 @@ from lookahead.shadow.processes import fork, forking, snapshot
 (lock := threading.Lock()).acquire()
 signal.signal(signal.SIGALRM, print)
 forking._PATIENCE, snapshot.serve = 0.5, lambda *_: lock.acquire()
+fork.connect = lambda *_: 0
 fork._cut_descriptors = dict  # So a fork holds the output open for as long as it lives.
 fork.snapshot("nowhere 1e9", types.SimpleNamespace(detach=lock.acquire if sys.argv[1] == "first" else int))
 """

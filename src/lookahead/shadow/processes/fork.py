@@ -17,6 +17,7 @@ from types import FunctionType, MethodType
 
 from lookahead.core import wire
 from lookahead.core.identity import Ledger
+from lookahead.core.messages import Snapshot
 from lookahead.core.tuples import NamedTuple
 from lookahead.process import forks
 from lookahead.shadow.processes import forking
@@ -161,18 +162,31 @@ def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
         sys.addaudithook(_no_threads)
         if not forking.fork():
             forking.end_if_stuck()
-            folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
             if scene.lanes:
-                from lookahead.shadow.lanes.processes import serve
+                _import_server("lookahead.shadow.lanes.processes").serve(address, scene, reading, megabytes)
+                goes_on = True
             else:
-                from lookahead.shadow.processes.snapshot import serve
-
-            sys.path.insert(0, folder)
-            serve(address, scene, reading, megabytes)
-            goes_on = scene.lanes is not None
+                link = connect(address, Snapshot(address))  # From now on, the agent notices if this process ends.
+                _import_server("lookahead.shadow.processes.snapshot").serve(link, address, scene, reading, megabytes)
     finally:
         if not goes_on:
             os._exit(0)
+
+
+def _import_server(name: str) -> Any:
+    """Import one of the shadow's modules. It fails, and does not hang, if it needs one that is stuck half imported."""
+
+    def refuse() -> None:
+        raise RuntimeError("another thread was importing this at the fork")
+
+    folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
+    for lock in (locks := forking.unfinished_imports()):
+        lock.acquire = refuse
+    __import__(name)
+    for lock in locks:
+        del lock.acquire
+    sys.path.insert(0, folder)
+    return sys.modules[name]
 
 
 def _no_threads(event: str, args: object) -> None:

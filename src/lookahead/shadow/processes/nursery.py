@@ -11,8 +11,6 @@ import importlib
 import os
 import signal
 import struct
-import sys
-from _thread import get_ident
 from collections.abc import Callable
 from typing import Any
 
@@ -82,15 +80,9 @@ def _learn(renew: Renew) -> None:
     S.facts.absorb(renew.facts)
     forking.end_if_stuck()
     S.is_importing = True
-    for name in () if _has_unfinished_import() else renew.modules:
+    for name in () if forking.unfinished_imports() else renew.modules:
         with contextlib.suppress(BaseException):
             importlib.import_module(name)
     S.is_importing = False
     routines.warm(renew.functions)
     forking.carry_on()
-
-
-def _has_unfinished_import() -> bool:
-    """Whether another thread was importing a module at the fork. An import that led to it would never return."""
-    locks = [held() for held in list(sys.modules["_frozen_importlib"]._module_locks.values())]
-    return any(lock and lock.owner not in (None, get_ident()) for lock in locks)
