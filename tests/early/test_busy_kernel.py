@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.real_waits
+
 # From here on, the thread seems to have given up its core between any two calls.
 BUSY_KERNEL = """
 import itertools, types
