@@ -39,3 +39,26 @@ MEANS = {
 @pytest.mark.parametrize("means", MEANS)
 def test_a_script_that_has_something_to_wait_with_asks_again(world, means):
     assert lookups_sent(world, MEANS[means]) == 2
+
+
+UNSEEN_WAITS = {
+    "a signal": "import signal\ndef wait(_): signal.sigtimedwait([signal.SIGUSR1], 0.2)",
+    "a database": """
+import contextlib, sqlite3
+holder, other = (sqlite3.connect("../held.db", timeout=0.2, isolation_level=None) for _ in range(2))
+holder.execute("begin exclusive")
+def wait(_):
+    with contextlib.suppress(sqlite3.OperationalError):
+        other.execute("select * from sqlite_master")
+""",
+}
+
+
+@pytest.mark.parametrize("wait", UNSEEN_WAITS)
+def test_a_long_wait_counts_even_in_a_script_with_no_such_means(world, scripts, wait):
+    """So a stall of that length cannot be passed over: the standard library alone has ways to wait unseen."""
+    library = scripts.write(UNSEEN_WAITS[wait], "site-packages/waiting.py").parent
+    world.answer = lambda request: request.path == "/state" and world.state.get("first", "too early")
+    world.awaits = lambda: world.sent("/state")
+    source = f"sys.path.append({str(library)!r})\nimport waiting\nwaiting.wait(ask('first'))\nprint(look('/state'))"
+    assert world.run(source) == "answered\n"
