@@ -62,3 +62,19 @@ def test_a_long_wait_counts_even_in_a_script_with_no_such_means(world, scripts, 
     world.awaits = lambda: world.sent("/state")
     source = f"sys.path.append({str(library)!r})\nimport waiting\nwaiting.wait(ask('first'))\nprint(look('/state'))"
     assert world.run(source) == "answered\n"
+
+
+@pytest.mark.parametrize("client", ["httpx", "openai"])
+def test_the_runtime_and_a_client_do_not_themselves_seem_to_wait(scripts, client):
+    """A stall may spoil any one gap between calls. Only something that the run itself does can spoil most of them."""
+    scripts.changes = {}
+    script = scripts.write("""
+        from agent_tools import ask
+        from lookahead.script.ordering.waits import Waits
+        waits, report = [], Waits._report
+        Waits._report = lambda *args: waits.append(1) or report(*args)
+        for n in range(40):
+            ask(f"topic {n}")
+        print(len(waits))
+    """)
+    assert int(scripts.ahead(script, env={"AGENT_CLIENT": client}).stdout) < 20

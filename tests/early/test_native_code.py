@@ -8,6 +8,8 @@ from support.waiting import wait_until
 
 from lookahead.process import proc
 
+pytestmark = pytest.mark.real_waits
+
 C_CODE = """
 import ctypes
 libc = ctypes.CDLL(None)

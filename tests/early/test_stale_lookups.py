@@ -11,6 +11,8 @@ from support.servers import redis_server
 
 from lookahead.chaos import database
 
+pytestmark = pytest.mark.real_waits
+
 HEAD = """
 import fcntl, mmap, queue, select, socket, subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -428,6 +430,7 @@ asyncio.run(main())
     assert world.run(HEAD + IN_TASKS + source, options=["--prefetch", "GET */state"]) == "answered answered\n"
 
 
+@pytest.mark.no_stalls
 def test_the_time_that_an_async_tools_request_takes_is_no_wait(world):
     world.awaits = lambda: world.sent("/page")
     source = """
@@ -438,7 +441,7 @@ async def main():
 asyncio.run(main())
 """
     world.answer = lambda request: request.path == "/stream" and time.sleep(11)
-    patient = "from lookahead.script.ordering import waits\nwaits._BLOCKED = 10"  # No stall of the machine counts.
+    patient = "from lookahead.script.ordering import waits\nwaits._BLOCKED = waits._BUSY = 10"  # The request is longer.
     world.run(patient + IN_TASKS + source)
     assert len(world.sent("/page")) == 1
 

@@ -82,8 +82,6 @@ ONE_TASK = {
     "streams": "for i in range(4):\n        print(await streamed(await streamed(f'q{i}')))",
 }
 ASYNC_PARTS = """
-from lookahead.script.calls import body
-body._AGENT_STARTS_IN *= 30
 marked, client = tool(prefetch=True)(chat), AsyncOpenAI()
 async def prompts():
     for i in range(4):
