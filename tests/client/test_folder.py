@@ -42,6 +42,7 @@ def test_a_folder_arrives_as_it_was(tmp_path):
     assert pack(copy / "été 1.py").hash == shipment.hash
 
 
+@pytest.mark.processes
 def test_repositories_environments_and_ignored_files_stay_behind(tmp_path):
     files = {
         ".git/config": "",
@@ -60,6 +61,7 @@ def test_repositories_environments_and_ignored_files_stay_behind(tmp_path):
     assert shipped(tmp_path / "main.py") == {*go, ".gitignore", ".lookaheadignore", "lib/.gitignore"}
 
 
+@pytest.mark.processes
 def test_the_repository_above_has_a_say_unless_it_ignores_the_whole_folder(tmp_path):
     names = [f"{folder}/{name}" for folder in ("agents", "scratch") for name in ("a.py", "b.py", ".env", "mine.txt")]
     make(tmp_path, {".git/info/exclude": "mine.txt", ".gitignore": ".env\nscratch/\n"} | dict.fromkeys(names, ""))
@@ -101,6 +103,7 @@ def test_times_modes_and_links_inside_the_folder_are_kept(tmp_path):
     assert (copy / "to-ignored").read_text() == "b"
 
 
+@pytest.mark.processes
 def test_a_repository_is_shipped_whole_if_lookaheadignore_says_so(tmp_path):
     inside = [".git/HEAD", ".git/logs/HEAD", ".git/objects/pack/a.pack"]
     files = {".gitignore": "logs/\n*.pack\n!.git\n", "main.py": "", ".git/worktrees/other/gitdir": "/home/me/other"}
@@ -118,6 +121,7 @@ def test_a_repository_is_shipped_whole_if_lookaheadignore_says_so(tmp_path):
         {".git/config": "[core]\n\tworktree = /home/me/project\n"},
     ],
 )
+@pytest.mark.processes
 def test_a_repository_that_points_at_another_checkout_is_refused(tmp_path, pointer):
     make(tmp_path, {"main.py": "", ".lookaheadignore": "!.git"} | pointer)
     with pytest.raises(Refused, match=r"points outside.*full clone"):

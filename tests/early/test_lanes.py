@@ -233,8 +233,8 @@ def test_a_loop_that_ends_early_wastes_no_more_than_its_hits_have_earned(model):
     assert len(model.compare(library, held=None)) <= FIRST_WIDTH + GROWTH
 
 
-@pytest.mark.real_waits
-def test_lookups_after_the_loop_keep_the_waits_between_them(model):
+def test_lookups_after_the_loop_keep_the_waits_between_them(model, scripts):
+    del scripts.changes["shadow.pauses"]  # A stall that the shadow takes for a wait only holds a lookup back.
     script = """
         import select, loops
         from lookahead import tool

@@ -293,6 +293,7 @@ def test_a_lookup_is_not_older_than_a_read_of_a_database_before_it(world, tmp_pa
         assert world.run(f"{head}ask('first')\n{poll}\nprint(look('/state'))") == "answered\n"
 
 
+@pytest.mark.no_stalls
 def test_polls_with_no_wait_between_them_go_in_order(world):
     world.run("""
         ask("first")

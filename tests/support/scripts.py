@@ -45,7 +45,7 @@ class Scripts:
 
     def __init__(self, root, sim, changes):
         """`lookahead run` gets these `changes`, as in `stalls.launcher`."""
-        self.sim, self.changes = sim, changes
+        self.sim, self.changes = sim, dict(changes)
         self._root = root
         self.folder, self.state, self._tools = root / "scripts", root / "state", root / "tools"
         for folder in (self.folder, self._tools):

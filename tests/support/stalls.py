@@ -24,8 +24,15 @@ _NO_STALLS = {
     "shadow.lanes.runtime": "_BLOCKED = 1000",
     "script.calls.body": "_AGENT_STARTS_IN = 60",  # Until then, a tool's first call waits for the sidecar.
 }
+_STALLED_WATCH = """
+class Watch(Watch):
+    def stop(self):
+        measured = super().stop()
+        return measured if brief_waits.has_kept_core_since(None) else max(measured, (_BLOCKED, _BLOCKED))
+"""
 _FALSE_WAITS = {
-    "script.ordering.waits": "Watch.stop = lambda self, stop=Watch.stop: max(stop(self), (_BLOCKED, _BLOCKED))",
+    "script.ordering.waits": _STALLED_WATCH,
+    "script.ordering.brief_waits": "has_kept_core_since = lambda _: False",
 }
 # Each module is changed as it loads, so a run and its shadow import what they would have, and when.
 _LAUNCHER = """

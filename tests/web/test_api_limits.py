@@ -31,6 +31,7 @@ async def gateway(folder):
         yield client
 
 
+@pytest.mark.processes
 async def test_a_flood_is_told_to_come_back(monkeypatch, tmp_path):
     monkeypatch.setattr(api, "BURST", 0)
     async with gateway(tmp_path) as client:
