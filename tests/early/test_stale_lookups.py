@@ -475,6 +475,7 @@ def test_a_lookup_that_was_sent_before_a_wait_is_asked_again(world, case):
 
 
 @pytest.mark.parametrize("quota", [None, "model"])
+@pytest.mark.no_stalls
 def test_a_resume_keeps_no_read_that_the_script_had_not_reached(world, quota):
     def answer(request):
         if request.body == "review answered" and not world.state.get("has crashed"):
