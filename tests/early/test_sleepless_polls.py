@@ -8,8 +8,6 @@ from early.conftest import PRELUDE
 from lookahead.agent.polls import Polls
 from lookahead.core.messages import Head, Part
 
-pytestmark = pytest.mark.real_waits
-
 
 @pytest.mark.parametrize(
     "poll",
