@@ -74,7 +74,9 @@ def _has_prompt(url: str, body: bytes) -> bool:
     if any(part in path for part in _MODEL_IN_PATH) and not path.endswith(_COMMON_ENDINGS):
         return True
     is_named = isinstance(fields.get("model"), str) or "/deployments/" in path
-    return is_named and any(map(fields.get, PROMPT_FIELDS))  # With an empty one, Ollama loads or unloads the model.
+    if (dialect := dialect_of(url)) and dialect.manages_models:
+        return is_named and any(map(fields.get, PROMPT_FIELDS))
+    return is_named and not fields.keys().isdisjoint(PROMPT_FIELDS)
 
 
 def asks_model(request: Request, quota: str | None = None) -> bool:

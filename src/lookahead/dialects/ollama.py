@@ -19,5 +19,6 @@ OLLAMA = Dialect(
     usage={"prompt_eval_count": "input", "eval_count": "output"},
     most_output=("num_predict",),
     media=(b'"images"',),
+    manages_models=True,
 )
 DIALECTS = (OLLAMA,)
