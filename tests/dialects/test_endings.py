@@ -8,6 +8,8 @@ import pytest
 from lookahead.core.messages import Head, Part
 from lookahead.dialects.reader import Reader
 
+pytestmark = pytest.mark.quick
+
 CHAT, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/responses", "/v1/messages"
 GEMINI, CONVERSE = "/v1beta/models/m:streamGenerateContent", "/model/m/converse-stream"
 

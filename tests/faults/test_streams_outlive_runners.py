@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import psutil
 import pytest
 from support.waiting import wait_until
 from transport.holding_server import HoldingServer
@@ -14,6 +15,8 @@ from lookahead import Client
 from lookahead.store.base import Kind
 
 SCRIPT = """
+import time
+
 @tool(prefetch=True)
 def words(prompt):
     body = dict(model="m", messages=[dict(role="user", content=prompt)], stream=True)
@@ -39,6 +42,7 @@ class Model(BaseHTTPRequestHandler):
         server = self.server
         prompt = "used" if b"used" in self.rfile.read(int(self.headers["Content-Length"])) else "gathered"
         server.heard.append(prompt)
+        server.last_port = self.client_address[1]
         take = server.heard.count(prompt)
         with suppress(OSError):
             self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
@@ -111,6 +115,29 @@ def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts
     start(model, prompts, "notify(word)")
     finish_after_runners_death(model)
     assert len(clustered.calls("notify")) == 3 and model.heard == prompts
+
+
+def test_later_runs_learn_where_streams_are_gathered_and_where_they_are_printed(own_cluster, clustered, model):
+    def sender(run):
+        """Run the script, and return the role of the node that holds its stream's connection."""
+        clustered.run = run
+        clustered.traces.unlink(missing_ok=True)
+        model.heard.clear()
+        start(model, "time.time() and ['used']", f"os.environ['AGENT_RUN'] == 'prints' and {PRINT}")
+        [role] = [
+            node["role"]
+            for node in cluster.nodes().values()
+            if any(it.laddr.port == model.last_port for it in psutil.Process(node["pid"]).net_connections())
+        ]
+        model.goes_on.set()
+        clustered.finish()
+        model.goes_on.clear()
+        return role
+
+    with own_cluster("--runners=1", "--gateways=1") as cluster:
+        clustered.flags = ["--cluster", cluster.config]
+        senders = [sender(run) for run in ("first", "second", "third", "fourth", "prints", "sixth")]
+    assert senders == ["gateway"] * 3 + ["runner", "runner", "gateway"]
 
 
 def test_a_printed_stream_is_finished_by_a_gateway_that_was_only_paused(own_cluster, start_sim, scripts):

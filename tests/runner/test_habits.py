@@ -2,8 +2,9 @@
 
 import pytest
 
-from lookahead.core.messages import Call, Head, Part, Request
+from lookahead.core.messages import Call, Head, Output, Part, Request, Trail
 from lookahead.dialects.streaming import asks_for_stream, place_of
+from lookahead.record import notes, trail
 from lookahead.runner.habits import Habits
 
 pytestmark = pytest.mark.quick
@@ -13,18 +14,46 @@ STREAM = Request("POST", "http://model/v1/chat/completions", (), b'{"stream": tr
 PAGE = Request("GET", "http://site/page", (), b"")
 
 
-def read(habits, request, *, seconds=1.0, acts=False, status=200, headers=()):
+PRINTED = Output(1, 0, b"word")
+STEP = trail.Step(2, 0, True, trail.HTTP, "POST", "", "", "script.py:2", "other", 0)
+
+
+def recorded(*entries):
+    return Trail(0, tuple(map(trail.encode, entries)), False)
+
+
+def read(habits, request, *, seconds=1.0, acts=False, does=PRINTED, status=200, headers=()):
     for number in range(4):
         head = None if number else Head(status, "", headers)
         habits.note_given(CALL, request, Part("key", number, b"word", number == 3, head), number * seconds)
         if acts or number == 3:
-            habits.note_consequence()
+            habits.note_written(does)
     return place_of(CALL, request) in habits.safe
 
 
 def test_a_place_that_gathers_streams_is_safe_until_it_acts_on_one():
     habits = Habits()
     assert [read(habits, STREAM, acts=acts) for acts in (False, True, False)] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("entry", "is_act"),
+    [
+        (trail.Observed(), False),
+        (trail.Input(0, 1, "clock.monotonic", 5), False),
+        (trail.Tally("news", ()), False),
+        (trail.End(1, trail.RERUN), False),
+        (trail.Woke((1, "part", 4), 0), False),
+        (trail.Files([(notes.QUIET, 1, 1)]), False),
+        (trail.Files([(notes.WAKES, 1)]), True),
+        (trail.Files([(notes.MARK,)]), True),
+        (trail.Strayed(1, "a socket"), True),
+        (STEP, True),
+    ],
+    ids=lambda it: type(it).__name__,
+)
+def test_the_runtimes_own_entries_are_no_acts_of_the_script(entry, is_act):
+    assert read(Habits(), STREAM, acts=True, does=recorded(trail.Observed(), entry)) is not is_act
 
 
 @pytest.mark.parametrize("how", [{"seconds": 0.01}, {"status": 429}], ids=str)

@@ -51,16 +51,18 @@ ASK = """
 """
 
 
-@pytest.mark.parametrize(("argument", "waits"), [("str(time.time())", True), ("'plain'", False)])
-async def test_the_time_that_went_into_a_request_is_saved_before_its_answer_is_taken(gateway, sim, argument, waits):
-    """Otherwise a runner that is lost just then would read the clock afresh, and ask again what it had consumed."""
+@pytest.mark.parametrize("argument", ["str(time.time())", "'plain'"])
+@pytest.mark.parametrize("is_early", [False, True])
+async def test_a_script_waits_for_a_second_commit_only_if_a_lookup_was_saved_without_its_step(
+    gateway, sim, argument, is_early
+):
     attempt = gateway.start(ASK.format(argument), env={"AGENT_URL": sim.url})
     key = (await attempt.first(Need)).key
     attempt.messages.clear()
     attempt.send(Arrived(Part(key, 0, b"", True, Head(200, "OK", (("Content-Length", "0"),)))))
-    attempt.send(Kept(key, 0))
+    attempt.send(Kept(key, 0, is_early=is_early))
     await attempt.output()
-    assert any(trail.awaited for trail in attempt.of(Trail)) == waits
+    assert any(trail.awaited for trail in attempt.of(Trail)) == is_early
 
 
 TOLD = """

@@ -130,6 +130,8 @@ class Usage(NamedTuple):
 
     imports: tuple[str, ...] = ()  # Libraries that it imported, and that could have been warm.
     cores: float | None = None  # Its CPU time over its running time, once it has ended.
+    safe_places: tuple[str, ...] = ()  # As in `runner.habits`, once it has ended well.
+    unsafe_places: tuple[str, ...] = ()  # As soon as it has printed or acted during a stream from one.
 
 
 @record

@@ -15,7 +15,18 @@ from typing import Any, NamedTuple
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Exit, Made, Need, Park, Plan, Pull, Trail, hung_up
-from lookahead.core.nodes import SERVING_SECONDS, Assign, Cleared, Envelope, GoAhead, Queued, Revoke, Saved, Serving
+from lookahead.core.nodes import (
+    SERVING_SECONDS,
+    Assign,
+    Cleared,
+    Envelope,
+    GoAhead,
+    Queued,
+    Revoke,
+    Saved,
+    Serving,
+    Usage,
+)
 from lookahead.core.orders import Flying
 from lookahead.gateway.fleet import Fleet, Runner
 from lookahead.gateway.flight import Flight
@@ -23,10 +34,11 @@ from lookahead.gateway.forms import is_well_formed
 from lookahead.gateway.hub import Hub
 from lookahead.gateway.ledger import OWN
 from lookahead.gateway.session import Orphan, Session
-from lookahead.gateway.steps import acts_in_background, sends_anything
+from lookahead.gateway.steps import acts_in_background, lacks_observation, sends_anything
 from lookahead.gateway.witness import Witness
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import SLOWEST_SECONDS
+from lookahead.record import trail
 from lookahead.store.queue import Claim
 from lookahead.store.record import Place, Record, place_row
 
@@ -84,6 +96,7 @@ class Attempt:
         self._hub, self._opened = hub, hub.opened if claim.job.team else None
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.session = Session(hub, claim.run, claim.epoch, self._send, claim.job.max_waste, orphan, owner, claim.base)
+        self.session.safe_places.program = hub.history.places(claim.job, self.env)
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         self.session.on_stream_cut = lambda: self.stop(_STREAM_CUT)
         if claim.job.time_limit:
@@ -113,6 +126,9 @@ class Attempt:
         run, epoch = self._claim[:2]
         unfinished = tuple(key for key in record.parts if not record.whole(key))
         self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
+        if lacks_observation(record.trail, record.parts):
+            self.session.recorder.trail(Trail(len(record.trail), (observed := trail.encode(trail.Observed()),)), None)
+            record.trail.append(observed)
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
         runner.entrust(run, epoch)
@@ -202,6 +218,9 @@ class Attempt:
         elif kind is Made:  # The runner's clock may differ from that of the run's other spans.
             now = time.time()
             message = message._replace(started=now - (message.ended - message.started), ended=now)
+        elif kind is Usage:
+            self.session.safe_places.program.note_unsafe(message.unsafe_places)
+            self.session.safe_places.program.note_safe(message.safe_places)
         elif kind is Sync and not self.session.detached:
             return self.session.recorder.after(lambda: self._send(Synced()))
         elif kind is Restore:

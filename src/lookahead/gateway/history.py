@@ -1,12 +1,17 @@
-"""The tokens and calls that each program consumed when it last ran to its end. Its next run may start that wide."""
+"""What each program's runs have shown, for its next ones: how wide they may start, and which streams they gather."""
 
 from __future__ import annotations
 
 import contextlib
 import zlib
+from collections.abc import Iterable
 from pathlib import Path
 
+from lookahead.core.job import Job
+from lookahead.gateway.safe_places import ProgramPlaces
+
 _MOST_FIGURES = 16_384
+_MOST_PROGRAMS = 4096
 
 
 class History:
@@ -15,6 +20,20 @@ class History:
     def __init__(self, folder: Path | None = None) -> None:
         self._folder = folder
         self._figures: dict[tuple[str, str], int] = {}
+        self._places: dict[tuple[str, int], ProgramPlaces] = {}  # The last was used last.
+
+    def places(self, job: Job, variables: Iterable[str]) -> ProgramPlaces:
+        """Return what is known of the team's runs of this code with the same options and names of `variables`.
+
+        An option such as `--verbose` may make a line print, as may a terminal. The rows of a batch differ in neither.
+        """
+        options = frozenset(word.partition("=")[0] for word in job.args if word.startswith("-") and " " not in word)
+        key = job.program, hash((options, frozenset(variables), job.line_buffered))
+        found = self._places.pop(key) if key in self._places else ProgramPlaces()
+        self._places[key] = found
+        if len(self._places) > _MOST_PROGRAMS:
+            del self._places[next(iter(self._places))]
+        return found
 
     def proven(self, unit: str, program: str) -> int:
         """Return how many "tokens" or "calls" the program's last run consumed, or 0 if that did not end well."""

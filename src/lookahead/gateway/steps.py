@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
+from itertools import takewhile
 
 from lookahead.record import facts, notes, trail
+from lookahead.record.past import is_passing_time
 
 # The script has changed files outside its folder, has left a process running, or has learnt more than can be saved.
 _ROOTS = notes.DISK, notes.OUTSIDE, notes.LEFT, notes.FULL
 # It has had a connection of its own. Replay may not find that the state of that is missed until it is next used.
 _CONNECTIONS = facts.ACCEPTED, facts.SENT_NATIVELY, facts.KEPT_CONNECTION
 _MAY_BE_CONNECTION = re.compile("|".join(_CONNECTIONS).encode())  # Spares decoding the many readings of clocks.
+_OBSERVING = trail.Observed, trail.Attempt, trail.Settled  # No later entry has a say in the readings before these.
 
 
 def sends_anything(entries: Iterable[bytes]) -> bool:
@@ -24,6 +27,23 @@ def acts_in_background(entries: Iterable[bytes]) -> bool:
     """Tell whether these entries begin a side effect on a thread or task, which another strand may be timing."""
     steps = (trail.decode(entry) for entry in entries if trail.kind_of(entry) is trail.Step)
     return any(step.write and step.strand for step in steps)
+
+
+def lacks_observation(entries: Sequence[bytes], answered: Container[str]) -> bool:
+    """Tell whether a script may have taken an answer, and been cut off before its `Observed` was saved.
+
+    A resume would read the clock afresh, and so ask again if the time was in the request. An answer is saved before
+    the script gets it, so the `answered` keys stand for that entry, and the script need not wait for a second commit.
+    """
+    since = list(takewhile(lambda data: trail.kind_of(data) not in _OBSERVING, reversed(entries)))
+    has_read_clock = False
+    for data in reversed(since):
+        kind = trail.kind_of(data)
+        if kind is trail.Input and not has_read_clock:
+            has_read_clock = is_passing_time(trail.decode(data).kind)
+        elif kind is trail.Step and has_read_clock and trail.decode(data).key in answered:
+            return True
+    return False
 
 
 class Steps:

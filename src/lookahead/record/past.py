@@ -235,7 +235,7 @@ class Past:
     def _follow_consequences(self, entry: Any) -> None:
         kind = type(entry)
         if kind is trail.Files:
-            if not (changes := [notes.read(note) for note in entry.notes if note[0] in _CHANGES]):
+            if not (changes := [notes.read(note) for note in entry.notes if note[0] in CHANGES]):
                 return
             for key in (note.key for note in changes if note.kind == notes.MADE and note.key[notes.STRETCH] < 0):
                 self.steps.get(key[notes.STEP_NUMBER], self.root).has_loose_changes = True
@@ -502,7 +502,7 @@ def is_passing_time(kind: str) -> bool:
 MAINS, A_THREAD, A_JOB = 0, 1, 2  # What the strand of a `facts.UNWINDS` is.
 START = "start"  # It ends the name of the wait with which a job begins.
 _OF_CPU = "cpu", "thread"
-_CHANGES = notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.WINDOW
+CHANGES = notes.BEGUN, notes.MADE, notes.CLOSED, notes.MARK, notes.WINDOW
 _CLIENTS = frozenset({"aiohttp", "http", "httpcore", "httpcore2", "httpx", "httpx2", "logging", "requests", "urllib3"})
 _OBSERVE_NOTHING = Input, trail.Work, trail.Tally, trail.Printed, trail.Passed, trail.Attempt
 _NEVER_FORGOTTEN = trail.Tally, trail.Files, trail.Attempt

@@ -2,7 +2,7 @@
 
 An answer dies with the node that sent its request. If the script has printed or acted since its start, the resume
 parks. So a request that may be answered with a stream stays with the gateway, which outlives the script, until its
-place in the script has proved safe in this attempt. See journal/who-sends-calls.md.
+place in the script has proved safe, in this attempt or in earlier runs: see `gateway.safe_places`.
 """
 
 from __future__ import annotations
@@ -10,13 +10,15 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
-from lookahead.core.messages import Call, Part, Request
+from lookahead.core.messages import Call, Output, Part, Request, Trail
 from lookahead.dialects.streaming import asks_for_stream, place_of
+from lookahead.record import notes, past, trail
 from lookahead.transport.framing import header
 
 _WATCHED_SECONDS = 0.25  # A stream that ends sooner than this after its first words shows nothing of its reader.
 _WATCHED_PARTS = 2  # The first event may only name the speaker.
 _MOST_PLACES = 64
+_FILE_ACTS = *past.CHANGES, notes.WAKES  # After the last of these, appends to an open file have no note.
 
 
 @dataclass(slots=True)
@@ -32,7 +34,7 @@ class _Reading:
 class Habits:
     def __init__(self) -> None:
         self.safe: tuple[str, ...] = ()  # As `place_of` names them.
-        self._unsafe: set[str] = set()
+        self.unsafe: frozenset[str] = frozenset()
         self._readings: dict[str, _Reading] = {}  # By key: the answers of which the script has only the start.
 
     def note_given(self, call: Call, request: Request, part: Part, now: float) -> None:
@@ -48,7 +50,7 @@ class Habits:
             self.forget(part.key)
             was_watched = now - reading.watched_from >= _WATCHED_SECONDS
             is_proof = was_watched if reading.is_models_stream else reading.is_document
-            is_new = reading.place not in self.safe and reading.place not in self._unsafe
+            is_new = reading.place not in self.safe and reading.place not in self.unsafe
             if is_proof and is_new and reading.is_success and not part.failure:
                 self.safe = (*self.safe, reading.place)[-_MOST_PLACES:]
         elif part.data:
@@ -56,14 +58,23 @@ class Habits:
             if reading.parts == _WATCHED_PARTS:
                 reading.watched_from = now
 
-    def note_consequence(self) -> None:
-        """The script has printed, recorded or asked something, which any answer that it is reading may have caused."""
-        if self._readings:
-            self._unsafe.update(reading.place for reading in self._readings.values())
-            self.safe = tuple(place for place in self.safe if place not in self._unsafe)
+    def note_written(self, message: Output | Trail) -> None:
+        """Take what the script has printed or recorded. Any answer that it is reading may have caused an act."""
+        places = {reading.place for reading in self._readings.values()} - self.unsafe
+        if places and (isinstance(message, Output) or any(map(_is_act, message.entries))):
+            self.unsafe |= places
+            self.safe = tuple(place for place in self.safe if place not in places)
 
     def forget(self, key: str) -> None:
         self._readings.pop(key, None)
+
+
+def _is_act(entry: bytes) -> bool:
+    """Tell whether a resume may take this entry for a consequence of an answer. The rest are the runtime's own."""
+    kind = trail.kind_of(entry)
+    if kind is trail.Files:
+        return any(note[0] in _FILE_ACTS for note in trail.decode(entry).notes)
+    return kind in (trail.Step, trail.Strayed)
 
 
 def _is_page(headers: tuple[tuple[str, str], ...]) -> bool:

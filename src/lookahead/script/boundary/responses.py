@@ -297,7 +297,7 @@ class Response:
     def _keep_the_time(self) -> None:
         """The request may hold a clock reading. Once its answer is taken, a resume has to read the same time.
 
-        That is saved first, unless the answer was there before the script asked, and so owes nothing to the reading.
+        Nobody waits for that note. If a crash loses it, the saved answer stands for it: see `gateway.steps`.
         """
         parts, key = self._parts, self._step.key
         was_awaited = key in parts.link.awaited or bool(self._direct)
@@ -306,10 +306,7 @@ class Response:
             self._steps.readings.observe()
             self._steps.journal.save()  # A resume would take a lookup that has no step for unused, and ask it afresh.
         elif not self._steps.root.replaying and self._steps.readings.observe():
-            if was_awaited:
-                self._steps.journal.save(sync=False)
-            else:
-                self._steps.journal.flush()
+            self._steps.journal.flush()
 
     def close(self) -> None:
         if self._reader not in (None, get_ident()):
