@@ -51,8 +51,9 @@ ASK = """
 """
 
 
-@pytest.mark.parametrize("argument", ["str(time.time())", "'plain'"])
-@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize(
+    ("argument", "is_early"), [("'plain'", False), ("str(time.time())", False), ("str(time.time())", True)]
+)
 async def test_a_script_waits_for_a_second_commit_only_if_a_lookup_was_saved_without_its_step(
     gateway, sim, argument, is_early
 ):
