@@ -11,13 +11,15 @@ import re
 import zlib
 from collections.abc import Callable, Iterable
 from enum import Enum
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 from lookahead.core.messages import MAX_RESULT, Head, Part
 from lookahead.dialects import bedrock, dialect_of, known
 from lookahead.dialects.endings import Ending, is_complaint
 from lookahead.dialects.errors import Cause, cause_of
-from lookahead.dialects.events import Events, events_in, parsed
+from lookahead.dialects.events import Events, parsed
 from lookahead.dialects.usage import Stated
 
 _MOST_INFLATED = 8 << 20  # From one part.
@@ -25,9 +27,6 @@ _LONGEST_COMPLAINT = 16 << 10
 # A server under load may answer 202, or send its client to another page with 302 or 303.
 _SUCCESSES = frozenset({200, 201, 203, 204, 206, 207, 301, 304, 307, 308})
 _FAILED = [each.failed for each in known() if each.failed]
-_TEXT = re.compile(
-    rb'"(?:\w*content|text|reasoning|thinking|arguments|partial_json|response|delta)"\s*:\s*"((?:[^"\\]++|\\.)++)'
-)
 _BEDROCK_ERROR = re.compile(rb"(?s):(?:exception-type|error-code)\x07..([A-Za-z]+)")
 _STREAMS = ("text/event-stream", "application/x-ndjson", "application/jsonl", bedrock.EVENT_STREAM)
 
@@ -43,7 +42,6 @@ class Reader:
     def __init__(self, is_model: bool, url: str = "") -> None:
         self.trouble: Trouble | None = None
         self.cause = Cause.UNKNOWN  # Of an error, be that the whole response or an event in it.
-        self.written = 0  # The likely tokens in the model's words so far, for a server that states no usage.
         self._is_model = self._is_read = is_model
         self._dialect = dialect_of(url) if is_model else None
         self._ending = Ending(bool(self._dialect and self._dialect.has_status))
@@ -61,6 +59,11 @@ class Reader:
     def tokens(self) -> int:
         """The usage stated so far, or 0."""
         return self._stated.tokens
+
+    @property
+    def written(self) -> int:
+        """The likely tokens in the model's words so far, for a server that states no usage."""
+        return self._events.written if self._is_model else 0
 
     @property
     def cache_read(self) -> int | None:
@@ -136,12 +139,14 @@ class Reader:
     def _take(self, data: bytes, last: bool) -> None:
         if self._type == bedrock.EVENT_STREAM:
             frames, self._frame = bedrock.split_frames(self._frame + data)
-            for is_exception, payload in frames:
+            for is_exception, run in groupby(frames, itemgetter(0)):
+                text = b"".join(payload + b"\n\n" for _, payload in run)
                 if is_exception:
-                    self._fail(None, [code.decode() for code in _BEDROCK_ERROR.findall(payload)])
-                self._scan(payload, events_in(payload) or [])
+                    self._fail(None, [code.decode() for code in _BEDROCK_ERROR.findall(text)])
+                else:
+                    self._scan(self._events.feed(text, last=False))
         elif self._is_model or self.is_stream:
-            self._scan(*self._events.feed(data, last))
+            self._scan(self._events.feed(data, last))
         if self.is_stream or self._short is None or len(self._short) + len(data) > _LONGEST_COMPLAINT:
             self._short, self._is_read = None, self._is_model or self.is_stream
             return
@@ -150,9 +155,7 @@ class Reader:
             self._is_unsuccessful |= is_complaint(self._short, is_model=self._dialect is not None)
         self._short = None if last else self._short
 
-    def _scan(self, text: bytes, events: list[dict[str, Any]]) -> None:
-        if self._is_model:
-            self.written += sum(max(1, len(words) // 4) for words in _TEXT.findall(text))
+    def _scan(self, events: list[dict[str, Any]]) -> None:
         for event in events:
             self._stated.read(event)
             if self._is_model:
