@@ -18,7 +18,6 @@ DRIVERS = """
     more/agno_agent more/autogen_agent more/haystack_agent more/microsoft_agent more/smolagents_code more/strands_agent
 """.split()
 OTHER_WAVES = {"common/llamaindex_query": [1, INPUTS, INPUTS]}
-OTHER_MARKS = {"common/openai_responses_previous": "models harmless=store"}  # The mock stores nothing.
 
 
 @pytest.mark.parametrize("name", DRIVERS)
@@ -30,7 +29,6 @@ def test_a_driver_overlaps_and_equals_python(name, monkeypatch):
     plain = runner.timed(driver, 0, INPUTS=str(INPUTS))
     assert plain.outcome[0] == 0, plain.stderr
     with runner.Mock(waves=OTHER_WAVES.get(name, [INPUTS] * int(runner.stated(driver, "chain")))) as mock:
-        arguments = [*runner.LOOKAHEAD[:-1], OTHER_MARKS.get(name, "models")]
-        ahead = runner.run(driver, mock, arguments, INPUTS=str(INPUTS))
+        ahead = runner.run(driver, mock, runner.LOOKAHEAD, INPUTS=str(INPUTS))
     assert ahead.outcome == plain.outcome, ahead.stderr
     assert (mock.stalled, ahead.calls) == (None, plain.calls)

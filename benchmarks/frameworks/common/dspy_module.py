@@ -4,7 +4,7 @@
 import dspy
 from inputs import CITIES
 
-dspy.configure(lm=dspy.LM("openai/gpt-4o-mini", store=False))
+dspy.configure(lm=dspy.LM("openai/gpt-4o-mini"))
 
 
 class Guide(dspy.Module):

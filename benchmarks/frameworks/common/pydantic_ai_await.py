@@ -6,9 +6,7 @@ import asyncio
 from inputs import CITIES, get_weather
 from pydantic_ai import Agent
 
-settings = {"openai_store": False}
-forecaster = Agent("openai:gpt-4o-mini", tools=[get_weather], model_settings=settings)
-editor = Agent("openai:gpt-4o-mini", model_settings=settings)
+forecaster, editor = Agent("openai:gpt-4o-mini", tools=[get_weather]), Agent("openai:gpt-4o-mini")
 
 
 async def main():

@@ -88,6 +88,10 @@ class Cipher:
         script, args = self.unpack(run, stored, ("(encrypted)", ()))
         return script, args
 
+    def tags(self, text: str) -> list[bytes]:
+        """Hide a text under each key, oldest first, so that it can only be looked up whole."""
+        return [hmac.digest(key, b"\0" + text.encode(), "sha256")[:16] for key in self._words_keys]
+
     def blind(self, word: str) -> list[str]:
         """Hide a word under each key, oldest first.
 
