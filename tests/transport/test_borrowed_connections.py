@@ -74,10 +74,10 @@ async def test_a_client_keeps_its_connection_over_side_effects_and_pauses_until_
     assert await asyncio.to_thread(server.hung_up.wait, 30)
 
 
-@pytest.mark.parametrize("limit", ["SAFE_IDLE_SECONDS", "OLDEST_LENT"])
+@pytest.mark.parametrize("limit", ["pool.SAFE_IDLE_SECONDS", "freshness.OLDEST"])
 async def test_a_connection_that_has_been_idle_or_is_old_is_not_lent(ask, monkeypatch, limit):
     first = await ask("a.0.0.0", client="1")
-    monkeypatch.setattr(pool, limit, 0)
+    monkeypatch.setattr(f"lookahead.upstream.{limit}", 0)
     assert await ask("b.0.0.0") != first
 
 

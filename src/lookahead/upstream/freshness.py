@@ -11,12 +11,13 @@ not say which wait it follows. A provider's published model is the same on any c
 from __future__ import annotations
 
 from collections.abc import Hashable
-from math import inf
 
 from lookahead.core.identity import follows_wait, is_repeated_lookup, may_be_early
 from lookahead.core.messages import Request
 from lookahead.dialects.published import is_published
-from lookahead.upstream.pool import OLDEST_LENT
+
+OLDEST = 120.0  # So late, at most, do guesses notice a switch that their script has not made.
+_OLDEST_PUBLISHED = 600.0  # Even a provider's addresses change.
 
 
 class Freshness:
@@ -30,9 +31,9 @@ class Freshness:
         if not may_be_early(key) or follows_wait(key) or is_repeated_lookup(key):
             return now
         if is_published(request):
-            return -inf
+            return now - _OLDEST_PUBLISHED
         if now >= self._forget_at:
-            self._began, self._began_earlier, self._forget_at = {}, self._began, now + OLDEST_LENT
+            self._began, self._began_earlier, self._forget_at = {}, self._began, now + OLDEST
         stage = run, key.partition(".")[2].rpartition(".")[0]
         began = self._began.setdefault(stage, self._began_earlier.get(stage, now))
-        return began if is_early else now
+        return max(began, now - OLDEST) if is_early else now

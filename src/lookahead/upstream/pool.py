@@ -5,7 +5,7 @@ idle. So a request must not get one that the script's own client could not have 
 
 - The connection of a needed request is its *client's*. That client has it again for as long as it would have kept it.
 - Any other request may only *borrow* it, or a guess's: if it was opened after a time that the borrower names (see
-  `freshness`), is not old, and has been idle for only a moment.
+  `freshness`), and has been idle for only a moment.
 - One that has carried a side effect or a sign-in is *bound* to its client, and is never lent.
 
 If requests that Python would have sent on a client's connection go by another way, it stands idle because of us. A
@@ -16,7 +16,6 @@ from __future__ import annotations
 
 import asyncio
 import bisect
-import time
 from collections.abc import Hashable, Iterator
 from math import inf
 from operator import attrgetter
@@ -25,7 +24,6 @@ from lookahead.transport.http1 import IDLE_SECONDS, Server
 from lookahead.upstream.connections import BLOCKING_SECONDS, Connection, Owner, Port
 
 SAFE_IDLE_SECONDS = 1.0  # A server that drops a connection sooner would have done so under Python too.
-OLDEST_LENT = 120.0  # So late, at most, do borrowers notice a change that no script has made.
 _SWEEP_SECONDS = 0.5
 _MOST_OWNED = 100  # Idle, for one client and server.
 _OPENED_AT = attrgetter("opened_at")
@@ -69,8 +67,7 @@ class Pool:
         """Return the oldest connection that will do, so that newer ones are left for those who need them."""
         now, idle = asyncio.get_running_loop().time(), self._to_lend.get(server, [])
         trusted = SAFE_IDLE_SECONDS if keep_alive is None else min(keep_alive, SAFE_IDLE_SECONDS)
-        first = bisect.bisect_left(idle, max(opened_after, time.monotonic() - OLDEST_LENT), key=_OPENED_AT)
-        for at in range(first, len(idle)):
+        for at in range(bisect.bisect_left(idle, opened_after, key=_OPENED_AT), len(idle)):
             if (connection := idle[at]).is_open() and now < min(connection.idle_until, connection.idle_since + trusted):
                 self._remove(server, connection)
                 if connection.owner and connection.owner[0] != run:
