@@ -27,6 +27,7 @@ What is left: one word such as `Hello`, above rows that are all sentences, passe
 
 The names are in the job and not in the shipped folder, so the folder's listing and hash are unchanged, and a repeated submit is not refused for new ignored output.
 `exists` on a file does not park, since scripts ask that about their own earlier results. `Path.glob` only asks whether its folder exists, so that look is judged by its callers.
+Data beside the shipped folder, or where the submit was typed, is named in the same way if the code spells out its name.
 A command or C code that looks for such data is not noticed.
 
 These options were weighed by reasoning, and only the kept ones were built.

@@ -1,4 +1,4 @@
-"""A cluster run that looks for data which git ignores is parked, since it would silently find nothing."""
+"""A cluster run that looks for data which was not shipped is parked, since it would silently find nothing."""
 
 import pytest
 
@@ -66,3 +66,23 @@ def test_a_settled_run_goes_on_without_the_data(run):
     client, name, _ = run("print(glob.glob('data/*'), os.listdir('tables'))")
     client.settle(name, done=False)
     assert client.wait(name)[1:3] == (0, b"[] ['.gitkeep']\n")
+
+
+@pytest.mark.parametrize(
+    ("here", "source", "code"),
+    [
+        ("scripts", "glob.glob('../data/*.txt')", 75),
+        ("scripts", "list((Path(__file__).resolve().parent.parent / 'data').glob('*'))", 75),
+        (".", "glob.glob('data/*.txt')", 75),
+        (".", "{'data': 1}['data'], Path(__file__).parent, os.listdir(), os.makedirs('data/new')", 0),
+    ],
+)
+def test_a_look_for_data_outside_the_shipped_folder_parks(cluster, tmp_path, monkeypatch, here, source, code):
+    for name, text in {"data/a.txt": "x", "scripts/s.py": HEAD + source}.items():
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).write_text(text)
+    monkeypatch.chdir(tmp_path / here)
+    client = Client(cluster.config)
+    name = client.submit(tmp_path / "scripts/s.py")
+    assert client.wait(name).code == code
+    assert not code or "outside its folder" in client.show(name).ending.park.reason

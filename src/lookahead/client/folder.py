@@ -149,10 +149,9 @@ def _pack(
     remark = f"the run starts in {root}, the top of its project, and not in {here}" if is_below else ""
     content = bundle.hash_of(bundle.serialise((it._replace(modified=0) for it in entries), salt, bulk.hashes))
     shipment = Shipment(script, *hashes, entries, salt, name, layout.project, layout.search_path, remark, bulk, content)
-    if not walk.ignored_by_git:
-        return shipment
     text = "\n".join([*(os.fsdecode(entry.data or b"") for entry in code), *args, ""])
-    return shipment._replace(left_out=left_out.names(root, walk.ignored_by_git, entries, text))
+    ignored = left_out.ignored_by_git(root, walk.ignored_by_git, entries, text) if walk.ignored_by_git else ()
+    return shipment._replace(left_out=ignored + left_out.outside(root, here, text))
 
 
 def _as_code(root: str, entry: Entry) -> Entry:

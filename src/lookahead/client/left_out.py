@@ -1,4 +1,4 @@
-"""Names the data that git's rules leave out of a shipment, so that a script which looks for it is parked.
+"""Names the data that is left out of a shipment, so that a script which looks for it is parked.
 
 The names are in the form that `core.left_out` reads. What a `.lookaheadignore` leaves out is meant, and is not named.
 """
@@ -12,14 +12,32 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from lookahead.core.bundle import Entry
+from lookahead.core.left_out import OUTSIDE
 
 _NO_DATA = re.compile(r"\..*|node_modules|Thumbs\.db|.*(\.(log|py[cod]|egg-info|sw[op])|~)")
 _GOES_DOWN = re.compile(r"\b(walk|rglob)\b|\*\*/")
+_GOES_UP = re.compile(r"""["'/]\.\.["'/]|\b(parents?|dirname|pardir)\b""")
 _MOST_NAMES, _MOST_IN_A_FOLDER, _MOST_LOOKED_AT = 200, 20, 1000
 
 
-def names(root: str, ignored: Iterable[str], shipped: Sequence[Entry], code: str) -> tuple[str, ...]:
-    """`ignored` has the absolute paths that were left out. `code` is the shipped source, and the arguments."""
+def outside(root: str, here: str, code: str) -> tuple[str, ...]:
+    """Name what the code spells out, and Python would find beside the shipped folder or `here`, where it was run."""
+    words = sorted(set(re.findall(r"""(?:^|["'=/])(\w[\w.-]{0,99})(?=["'/\n])""", code, re.MULTILINE)))
+    above = os.path.dirname(root)
+    places = {f"../{word}": os.path.join(above, word) for word in words} if _GOES_UP.search(code) else {}
+    if here != root:
+        places |= {word: os.path.join(here, word) for word in words if not os.path.lexists(os.path.join(root, word))}
+    found = (
+        OUTSIDE + name + "/" * os.path.isdir(path)
+        for name, path in places.items()
+        if not (f"{root}/".startswith(f"{path}/") or _NO_DATA.fullmatch(path.rpartition("/")[2]))
+        and _suffixes_at(path, goes_down=True)
+    )
+    return tuple(itertools.islice(found, _MOST_NAMES))
+
+
+def ignored_by_git(root: str, ignored: Iterable[str], shipped: Sequence[Entry], code: str) -> tuple[str, ...]:
+    """Name the data among the absolute paths in `ignored`. `code` is the shipped source, and the arguments."""
     by_folder = defaultdict[str, list[str]](list)
     for path in sorted(ignored):
         folder, name = os.path.split(os.path.relpath(path, root))

@@ -63,7 +63,7 @@ class Job(NamedTuple):
     callback: tuple[str, ...] = ()  # The address to which its end is reported, and the secret that signs the report.
     team: str = ""  # Set by the gateway, whatever the client says. An operator's own runs have none.
     content: str = ""  # Of a retry's new code: the hash of all its files, without their times.
-    left_out: tuple[str, ...] = ()  # The data beside the bundle's files that git ignores, as in `core.left_out`.
+    left_out: tuple[str, ...] = ()  # Data that the script may look for and the bundle lacks, as in `core.left_out`.
 
     @property
     def program(self) -> str:
