@@ -30,7 +30,7 @@ def check_runs(cluster):
     assert client.wait("cancelled").stdout.endswith(b"told\nended\n")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.5.0"])
 def test_a_released_backup_is_restored_after_a_rotation(tmp_path, release):
     file = RELEASED / f"{release}.backup"
     with closing(Replicas()) as replicas:
