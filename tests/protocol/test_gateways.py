@@ -315,7 +315,7 @@ import os
 from lookahead.gateway.strain import Strain
 observe = Strain.observe
 full = lambda: sys.argv[2] == "gateway1" and os.path.exists(sys.argv[1] + "/full")
-Strain.observe = lambda self, late, busy, runs: observe(self, *(([0.1], 1.0) if full() else ([0.0], 0.0)), runs)
+Strain.observe = lambda self, late, busy: observe(self, *(([0.1], 1.0) if full() else ([0.0], 0.0)))
 """
 
 

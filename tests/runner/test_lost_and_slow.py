@@ -1,9 +1,12 @@
 """When a gateway gives up on a runner or a gateway, and where it puts the runs."""
 
 import asyncio
+from bisect import bisect
+from itertools import accumulate, count
 from unittest.mock import Mock
 
 import pytest
+from support.virtual import run_virtually
 
 from lookahead.core.job import Job
 from lookahead.core.nodes import LOST_SECONDS, Beat, Evict, Hello, Prepare
@@ -12,6 +15,7 @@ from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.ownership import Depose, Watch
 from lookahead.gateway.steps import Steps
 from lookahead.record import facts, trail
+from lookahead.runner.links import Redial
 from lookahead.store.members import Member, Report
 
 
@@ -115,3 +119,71 @@ def crossing(name):
 def test_a_script_with_a_connection_of_its_own_stays(entry, may_restart):
     (steps := Steps()).add([trail.encode(entry)])
     assert steps.may_restart == may_restart
+
+
+@pytest.mark.parametrize(
+    ("kernel", "first", "seconds"),
+    [
+        pytest.param(Acknowledgements(3, 1.5), 60, 0, id="their zone is gone"),
+        pytest.param(Acknowledgements(0, 0.2), 10, 10, id="they are only silent"),
+    ],
+)
+def test_few_runners_are_given_up_at_once_unless_there_is_evidence(kernel, first, seconds):
+    async def main():
+        fleet, loop, lost_at = fleet_in(*[""] * 100), asyncio.get_running_loop(), {}
+        for runner in fleet.runners:
+            runner.channel.acknowledgements = kernel
+            runner.channel.abort = lambda it=runner: (lost_at.setdefault(it, loop.time()), fleet.runners.remove(it))
+        heard, watching = fleet.runners[60:], asyncio.create_task(fleet.watch())
+        while len(lost_at) < 60:
+            await asyncio.sleep(CHECK_SECONDS / 2)
+            for runner in heard:
+                runner.channel.heard = loop.time()
+        watching.cancel()
+        return [*lost_at.values()]
+
+    times = run_virtually(main())
+    assert times.count(times[0]) == first and seconds <= times[-1] - times[0] <= 2 * seconds
+
+
+def test_a_late_gateway_gives_up_no_silent_runner_and_is_itself_heard_on_time():
+    async def main():
+        fleet, loop = fleet_in("", ""), asyncio.get_running_loop()
+        silent, heard = (runner.channel for runner in fleet.runners)
+        silent.acknowledgements = Acknowledgements()
+        watching = asyncio.create_task(fleet.watch())
+        while loop.time() < 121:
+            await asyncio.sleep(0)
+            loop.now += 0.5  # A long turn of the event loop.
+            heard.heard = loop.time()
+        assert not silent.abort.called and heard.send.call_count >= 55
+        await asyncio.sleep(LOST_SECONDS + 1)
+        assert silent.abort.called
+        watching.cancel()
+
+    run_virtually(main())
+
+
+def deposed_after(own_gap, their_gaps):
+    """Return for how long another gateway, which has beaten at these gaps, may then be silent."""
+    watch, other = Watch({}, 30), Member("other", "live", 0, 0, {}, Report("other", None, {}))
+    beats = [*accumulate([0.5] * 20 + their_gaps)]
+    for step in count():
+        now = step * own_gap
+        if watch.observe([other._replace(beat=bisect(beats, now))], (), now):
+            return now - beats[-1]
+
+
+def test_a_gateway_whose_beats_have_been_late_has_longer_and_a_late_one_is_slow_to_judge():
+    assert deposed_after(0.5, []) == 5
+    assert 14 <= deposed_after(0.5, [1, 2, 4, 7, 10]) <= 15
+    assert deposed_after(0.5, [4] + [0.5] * 400) <= 5.5
+    assert deposed_after(2, [0.5] * 40) >= 20
+
+
+def test_handshakes_that_come_to_nothing_are_spread_ever_wider():
+    runners = [Redial() for _ in range(200)]
+    timed_out = [max(each.after_failure(TimeoutError()) for each in runners) for _ in range(6)]
+    assert timed_out[0] <= 1 and 2 < timed_out[-1] <= 4
+    assert max(each.after_link(1.0) for each in runners) > 2
+    assert max(each.after_failure(ConnectionRefusedError()) for each in runners) <= 1

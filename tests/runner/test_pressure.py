@@ -92,6 +92,26 @@ def test_room_for_scripts_goes_by_scripts_alone_and_the_price_by_shadows_too(tmp
     assert settled(gauge, 0).demand < 0.01
 
 
+@pytest.mark.parametrize(
+    ("available", "used", "cached", "scripts", "room"),
+    [
+        (900, 0, 0, 1, 9),
+        (900, 448, 0, 1, 2),
+        (900, 600, 0, 1, 0),
+        (900, 600, 152, 1, 2),
+        (99, 0, 0, 1, 0),
+        (99, 0, 0, 0, 1),
+    ],
+)
+def test_room_for_scripts_ends_with_the_free_memory(tmp_path, monkeypatch, available, used, cached, scripts, room):
+    monkeypatch.setattr("lookahead.runner.pressure._machine_memory", lambda: (1000 * MIB, available * MIB))
+    gauge = Pressure(None, container(tmp_path, 2))
+    (tmp_path / "pod/memory.current").write_text(str(used * MIB))
+    (tmp_path / "pod/memory.stat").write_text(f"anon 1\ninactive_file {cached * MIB}\n")
+    gauge.sample([1] * scripts, 0.0)
+    assert gauge.reading.memory_room == room
+
+
 def test_a_runner_whose_cores_are_full_gets_no_run_until_they_have_room():
     fleet = fleet_of(4.0)
     [runner] = fleet.runners

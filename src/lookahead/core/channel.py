@@ -21,6 +21,7 @@ from functools import cache
 from typing import Any, cast
 
 from lookahead.core import wire
+from lookahead.core.listener import Listener
 from lookahead.core.presence import Acknowledgements
 
 log = logging.getLogger(__name__)
@@ -203,8 +204,6 @@ async def connect(host: str, port: int, secret: str, tls: ssl.SSLContext | None 
 
 async def listen(
     host: str, port: int, secret: str, accept: Callable[[Channel], None], tls: ssl.SSLContext | None = None
-) -> asyncio.Server:
+) -> Listener:
     """`accept` is called only for callers that know the secret, or the key for their mark."""
-    return await asyncio.get_running_loop().create_server(
-        lambda: Channel(secret, caller=False, proved=accept), host, port, ssl=tls, backlog=4096
-    )
+    return Listener(host, port, lambda: Channel(secret, caller=False, proved=accept), tls)

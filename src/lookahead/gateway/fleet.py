@@ -33,7 +33,7 @@ from lookahead.core.orders import Came, Counted, Landed, Left, Overran, disk_of
 from lookahead.core.presence import Standstill
 from lookahead.core.wire import fit
 from lookahead.gateway.couriers import Courier, Couriers
-from lookahead.gateway.patience import CROWDED, Patience
+from lookahead.gateway.patience import CROWDED, Patience, Verdicts
 from lookahead.store.record import Place
 from lookahead.upstream.deadlines import Contact
 
@@ -187,6 +187,7 @@ class Fleet:
         self._contact.call_runners, self._called_at = self._call_some, -math.inf
         self._couriers = couriers or Couriers()
         self._channels: set[Channel] = set()
+        self._verdicts = Verdicts()
         self.runners: list[Runner] = []
         self._of_teams: set[Runner] = set()  # Those that have joined for one team.
         self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
@@ -268,6 +269,10 @@ class Fleet:
         running_on.note_warm(program)
         if job.team:  # A team's code goes only where its runs do.
             return
+        warm = (runner for runner in self.runners if program in runner.warm and runner.zone != running_on.zone)
+        apart = (runner for runner in warm if runner.machine is not running_on.machine and runner.is_warm_for(program))
+        if any(runner.room and runner.takes("") for runner in apart):  # As a rule, this ends after a few runners.
+            return
         others = [runner for runner in self.runners if runner is not running_on and runner.room and runner.takes("")]
         others = [runner for runner in others if runner.zone != running_on.zone] or others
         others = [runner for runner in others if runner.machine is not running_on.machine] or others
@@ -324,17 +329,23 @@ class Fleet:
 
     async def watch(self) -> None:
         """Silence is counted in checks, so the time that this gateway is itself held up is not blamed on runners."""
-        checks = 0
+        loop, rounds = asyncio.get_running_loop(), round(_ALIVE_SECONDS / CHECK_SECONDS)
+        told = checks = int(loop.time() / CHECK_SECONDS)
         while True:
+            slept = loop.time()
             await asyncio.sleep(CHECK_SECONDS)
-            checks += 1
+            self._verdicts.refill(CHECK_SECONDS, len(self.runners))
+            is_late = loop.time() - slept > 2 * CHECK_SECONDS
+            # Its own word goes out by the clock, or a late gateway would be the more silent for it.
+            told, checks = checks, int(loop.time() / CHECK_SECONDS)
             for place, runner in enumerate(list(self.runners)):
-                self.check(runner)
-                if (checks + place) % round(_ALIVE_SECONDS / CHECK_SECONDS) == 0 and runner.awaits_word:
+                self.check(runner, is_late)
+                if (checks + place) % rounds < checks - told and runner.awaits_word:
                     runner.answered = runner.heard
                     runner.channel.send(Alive())
 
-    def check(self, runner: Runner) -> None:
+    def check(self, runner: Runner, is_late: bool = False) -> None:
+        """Count a runner's silence, and give up on it if that is due. A check that `is_late` goes only by evidence."""
         runner.rest = max(0.0, runner.rest - CHECK_SECONDS)
         if runner.pause > 0 and not runner.guests and runner.heard == runner.channel.heard:
             runner.pause -= CHECK_SECONDS
@@ -344,20 +355,26 @@ class Fleet:
         if runner.heard != runner.channel.heard:
             runner.patience.heard_after(runner.silence)
         runner.silence = runner.silence + CHECK_SECONDS if runner.heard == runner.channel.heard else 0.0
-        runner.absence = min(runner.absence + CHECK_SECONDS, runner.silence)
+        runner.absence = min(runner.absence + CHECK_SECONDS * (not is_late), runner.silence)
         runner.heard = runner.channel.heard
         if runner.silent != was_silent:
             log.warning("%s is %s", runner.name, "silent" if runner.silent else "back")
             for guest in list(runner.guests.values()):
                 guest.mute(runner.silent)
-        # If no runner is heard, the fault is more likely this gateway's, and there is nowhere to restart a run anyway.
-        is_overdue = runner.absence >= runner.patience.seconds(runner.machine.load_with(0.0))
-        if runner.seems_absent() and runner.silent:
-            is_overdue |= any(other.channel.heard > runner.heard + _OUTLIVED_SECONDS for other in self.runners)
-        if is_overdue and (runner.absence >= LOST_SECONDS or self.hears_any()):
+        if runner.silence >= _PROBE_SECONDS and self._is_lost(runner):
             _note_now(self.vanished, runner.name, asyncio.get_running_loop().time())
             self._shaken_until[runner.zone] = time.monotonic() + _SHAKEN_SECONDS
             runner.channel.abort()
+
+    def _is_lost(self, runner: Runner) -> bool:
+        is_gone = runner.seems_absent() and runner.silent
+        is_gone = is_gone and any(other.channel.heard > runner.heard + _OUTLIVED_SECONDS for other in self.runners)
+        if not is_gone and runner.absence < runner.patience.seconds(runner.machine.load_with(0.0)):
+            return False
+        # If no runner is heard, the fault is more likely this gateway's, and there is nowhere to restart a run anyway.
+        if runner.absence < LOST_SECONDS and not self.hears_any():
+            return False
+        return is_gone or self._verdicts.take(is_urgent=bool(runner.guests))
 
     def _misgivings(self, runner: Runner) -> tuple[bool, bool]:
         """Tell whether a runner is slow, and whether it may have gone with its zone."""

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Container, Sequence
+from collections.abc import AsyncGenerator, Callable, Container, Sequence
 from itertools import islice
 
 from lookahead.core.api import UnknownRun
@@ -20,6 +20,7 @@ PAST_THE_END = 1 << 62  # An offset at which a stream has nothing to give.
 _POLL_SECONDS = 0.05
 _POLL_SECONDS_A_RUN = 0.0005
 _READS_A_SECOND = 100  # For the output of runs that go on elsewhere. Each costs as much as a call that is hosted here.
+_STRAINED_SECONDS, _STRAINED_READS = 0.5, 2  # At full strain, output lags. A run's end is still read at once.
 _BUFFER_BYTES = 1 << 20  # A client that falls further behind is served from the store.
 
 
@@ -40,8 +41,9 @@ class _Follower:
 
 
 class Followers:
-    def __init__(self, store: PostgresStore, hosted: Container[str]) -> None:
-        self._store, self._hosted = store, hosted
+    def __init__(self, store: PostgresStore, hosted: Container[str], strain: Callable[[], float]) -> None:
+        """`strain` is as in `permits`."""
+        self._store, self._hosted, self._strain = store, hosted, strain
         self._followers: defaultdict[str, set[_Follower]] = defaultdict(set)
         store.on_saved = self._saved
 
@@ -85,18 +87,21 @@ class Followers:
         seen: dict[str, Glance] = {}
         behind: dict[str, None] = {}  # Runs with new output, in the order of their turns.
         while True:
-            await asyncio.sleep(pause := _POLL_SECONDS + _POLL_SECONDS_A_RUN * len(seen))
+            strain = min(1.0, self._strain())
+            pause = _POLL_SECONDS + _POLL_SECONDS_A_RUN * len(seen) + strain * _STRAINED_SECONDS
+            reads = _READS_A_SECOND * (_STRAINED_READS / _READS_A_SECOND) ** strain
+            await asyncio.sleep(pause)
             # A run that has just come here is looked at once more, for what its last gateway saved.
             away = [run for run in self._followers if run not in self._hosted]
             before, seen = seen, await self._store.glance(away) if away else {}
             due = []
             for run in {*away, *before}:
                 now, then = seen.get(run), before.get(run)
-                if now is None or then is None or now.attempt != then.attempt:
+                if now is None or (now != then and now.attempt[0] not in ("queued", "running")):
                     due.append(run)
                 elif now != then:
                     behind[run] = None
-            for run in due + list(islice(behind, round(pause * _READS_A_SECOND))):
+            for run in due + list(islice(behind, round(pause * reads))):
                 behind.pop(run, None)
                 for follower in self._followers.get(run, ()):
                     follower.look_again()

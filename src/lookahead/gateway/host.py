@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import logging
 import random
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -52,6 +53,14 @@ class _Owned:
         self.runner: Runner | None = None  # Of its latest attempt that got one.
         self.successor: Runner | None = None  # That on which a tryout has passed, until the next attempt is placed.
         self.task: asyncio.Task[None]
+        self.unguessing: Attempt | None = None  # Its attempt, while that has to leave its guesses unstarted.
+
+    def allow_guesses(self, is_allowed: bool) -> None:
+        if (unguessing := None if is_allowed else self.attempt) is not self.unguessing:
+            for attempt, change in (self.unguessing, -1), (unguessing, 1):
+                if attempt:
+                    attempt.session.proposals.pause(change)
+            self.unguessing = unguessing
 
 
 class Host:
@@ -72,6 +81,7 @@ class Host:
         self._outcomes, self._spawn = outcomes, spawn
         self._admission, self.tenancy = admission, tenancy
         self._claim_at = 0.0
+        self._moved = 0
         self.owned: dict[str, _Owned] = {}
         self._finishing: Counter[str] = Counter()  # Stopped attempts that may still save an outcome.
         self._lingering = 0  # Stopped attempts with any call in flight.
@@ -98,12 +108,32 @@ class Host:
     def counts(self) -> tuple[int, tuple[str, ...]]:
         return len(self.owned), tuple(self._finishing)
 
+    def progress(self) -> tuple[int, int]:
+        """Return how many runs are live, and how many results their scripts have got since this gateway started."""
+        return len(self.owned), self._hub.counters["calls_needed"] + self._hub.counters["calls_early"]
+
+    def save_wait(self) -> float:
+        return self._hub.saver.oldest_wait()
+
+    def ration_guesses(self) -> None:
+        """Let only as many runs guess as have a permit. The newest runs of the teams with the most go without."""
+        allowed, runs = self.strain.permits.guessing(len(self.owned)), list(self.owned.values())
+        if allowed < len(runs):
+            by_team: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
+            runs.sort(key=lambda owned: next(by_team[owned.claim.job.team]))
+        for place, owned in enumerate(runs):
+            owned.allow_guesses(place < allowed)
+
     def finishing(self, run: str) -> bool:
         return run in self._finishing
 
     def hear_queue(self, queued: int, gateways: int) -> None:
         self._queued, self._gateways = queued, max(1, gateways)
         self._work.set()
+
+    def expect_moved_runs(self, count: int) -> None:
+        """Note that gateways with so many runs have just been lost or are leaving. Each beat says so anew."""
+        self._moved = count
 
     def check_soon(self) -> None:
         """Some run may have been taken away."""
@@ -140,17 +170,22 @@ class Host:
                 self._reconcile_at = loop.time() + RECONCILE_SECONDS
                 await self._queue.sweep()
                 await self.reconcile()
-            if self._queued and loop.time() >= self._claim_at and (room := self._room_to_claim()) > 0:
-                await self._claim(min(room, -(-self._queued // self._gateways)))
+            if self._queued and loop.time() >= self._claim_at:
+                permitted = self._room_to_claim()
+                if (room := max(permitted, self._room_for_moved_runs())) > 0:
+                    await self._claim(min(room, -(-self._queued // self._gateways)), permitted)
 
-    async def _claim(self, most: int) -> None:
+    async def _claim(self, most: int, permitted: int) -> None:
+        """Claim runs from the queue. Beyond the `permitted`, take only those that were going."""
         loop = asyncio.get_running_loop()
         began, looked, waiting = loop.time(), 0.0, 0
 
         def deal(lines: Sequence[Line], most: int) -> Counter[Line]:
             nonlocal looked, waiting
             open_lines = self.tenancy.open_lines(lines)
-            places = self.tenancy.places(open_lines, self.spare, self._gateways)
+            moved = sum(line.returning for line in open_lines)
+            most, self._moved = min(most, max(permitted, moved)), self._moved if moved else 0
+            places = self.tenancy.places(open_lines, lambda enough: max(self.spare(enough), moved), self._gateways)
             dealt = self._admission.deal(open_lines, most, places)
             looked, waiting = loop.time() - began, sum(line.queued for line in lines)
             return dealt
@@ -179,11 +214,14 @@ class Host:
             if strays := [(run, epoch) for run, epoch in stored.items() if run not in known]:
                 await self._queue.release(strays)
 
-    async def claim(self, runs: Sequence[str]) -> None:
-        """Claim queued runs whose scripts are alive, and so need no room on a runner."""
-        if most := self.spare(len(runs)):
+    async def claim(self, orphans: Sequence[str], shed: Sequence[str]) -> None:
+        """Claim queued runs whose scripts are alive, and so need no room on a runner.
+
+        `orphans` have lost their gateway, and need no permit. The others were `shed` for a gateway with time to spare.
+        """
+        if self._takes_moved_runs and (runs := [*orphans, *shed[: self.spare(len(shed))]]):
             async with self._claiming:
-                for claim in await self._queue.claim_these(runs[:most]):
+                for claim in await self._queue.claim_these(runs):
                     self._adopt(claim)
 
     def spare(self, enough: int) -> int:
@@ -211,6 +249,16 @@ class Host:
         if room <= 0 and self.tenancy.is_shared and not self.draining:
             return self._fleet.room(self._unplaced + 1) - self._unplaced
         return room
+
+    @property
+    def _takes_moved_runs(self) -> bool:
+        return not (self.draining or self.strain.is_slow)
+
+    def _room_for_moved_runs(self) -> int:
+        """Return how many runs of lost gateways to claim. They were let in once, so only the runners limit that."""
+        if not (self._moved and self._takes_moved_runs):
+            return 0
+        return -(-(self._fleet.room(self._moved + self._unplaced) - self._unplaced) // self._gateways)
 
     def attempts(self) -> list[Attempt]:
         return [owned.attempt for owned in self.owned.values() if owned.attempt]

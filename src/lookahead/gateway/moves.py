@@ -12,6 +12,7 @@ from lookahead.gateway.attempt import Attempt
 from lookahead.gateway.fleet import Runner
 from lookahead.gateway.host import Host
 from lookahead.gateway.peers import Peers
+from lookahead.gateway.permits import LEAST
 from lookahead.store.base import Kind
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
@@ -45,17 +46,17 @@ class Moves:
             self._heard.clear()
             strays, self._strays = self._strays, {}
             found = {run: rest for run, *rest in await self._lane.run(_WHEREABOUTS, [[run for run, _, _ in strays]])}
-            queued = []
+            orphans, shed = list[str](), list[str]()
+            shedders = {self._peers.boot, *(other.boot for other in self._peers.takers())}
             for (run, epoch, born), runner in strays.items():
                 state, latest_epoch, owner, latest_born = found.get(run, ("deleted", 0, "", 0))
                 if state not in ("queued", "running") or (latest_epoch > epoch and latest_born != born):
                     runner.channel.send(Revoke(run, epoch))
                 elif state == "queued":
-                    queued.append(run)
+                    (shed if owner in shedders else orphans).append(run)
                 elif latest_epoch == epoch:
                     self._peers.doubt(owner, runner.name)
-            if queued:
-                await self._host.claim(queued)
+            await self._host.claim(orphans, shed)
 
     async def shed(self) -> None:
         """While this gateway is too full to keep time, hand a few runs at a time to gateways that are not.
@@ -69,7 +70,8 @@ class Moves:
             runs = len(self._host.owned)
             takers = [other.report for other in self._peers.takers() if not other.report.lag]
             if self._peers.lag.seconds:
-                room = sum(other.room for other in takers)
+                # On shared cores, a gateway is also held up by the load of the others. Those have little room.
+                room = sum(other.room for other in takers if 2 * other.room >= max(LEAST, other.running))
             else:
                 room = sum(min(other.room, (runs - other.running) // 2) for other in takers if other.running < runs)
             self._host.strain.is_slow = bool(self._peers.lag.seconds and room)

@@ -50,6 +50,14 @@ class Cgroups:
                     yield from (group for group in (own, *own.parents) if group.is_relative_to(top))
 
 
+def memory_in_use(group: Path) -> int:
+    """The bytes that count against a group's limit, without cached files, which the kernel can drop."""
+    used = _read(group / "memory.current") or _read(group / "memory.usage_in_bytes") or 0
+    counts = dict(line.split() for line in _read(group / "memory.stat").splitlines())
+    cached = (counts.get(f"total_{name}", counts.get(name, 0)) for name in ("inactive_file", "active_file"))
+    return int(used) - sum(map(int, cached))
+
+
 def throttling(group: Path) -> tuple[int, int]:
     """How many scheduler periods a group has run in, and in how many of them it used up its CPU."""
     counts = dict(line.split() for line in _read(group / "cpu.stat").splitlines())

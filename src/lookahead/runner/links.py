@@ -40,6 +40,7 @@ OUTCOME_RETRY_SECONDS = 2.0
 DOUBT_SECONDS = 3.0  # The scripts of a gateway that is silent for this long are reported, in case it has lost them.
 ALONE_SECONDS = 60.0  # A runner that reaches no gateway for this long ends its scripts.
 IDLE_BEATS = 4  # With each beat, so many of the gateways that have no attempt here get one, however many there are.
+_LONGEST_PAUSES = 1.0, 1.0, 1.0, 2.0, 4.0  # A gateway waits 6 s for runners to gather.
 
 News = Outcome | Unsent | Gone
 
@@ -47,6 +48,24 @@ News = Outcome | Unsent | Gone
 def _urgent(state: Beat) -> tuple[object, ...]:
     """Return the part of a runner's state whose changes every gateway has to hear of at once."""
     return state.draining, state.finishing, state.suspects, state.is_slow
+
+
+class Redial:
+    """How long to wait before calling a gateway again. Each handshake that comes to nothing spreads the next wider."""
+
+    def __init__(self) -> None:
+        self._wasted = 0
+
+    def after_failure(self, error: OSError) -> float:
+        """A port that is closed costs nobody anything, and a gateway that starts should soon have its runners."""
+        return self._pause(is_wasted=not isinstance(error, ConnectionRefusedError))
+
+    def after_link(self, lasted: float) -> float:
+        return self._pause(is_wasted=lasted < 2 * ABANDON_SECONDS)
+
+    def _pause(self, is_wasted: bool) -> float:
+        self._wasted = min(self._wasted + 1, len(_LONGEST_PAUSES) - 1) if is_wasted else 0
+        return random.uniform(0.2, _LONGEST_PAUSES[self._wasted])
 
 
 class Link:

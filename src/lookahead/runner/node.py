@@ -38,7 +38,7 @@ from lookahead.process import proc
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
-from lookahead.runner.links import Link, Links
+from lookahead.runner.links import Link, Links, Redial
 from lookahead.runner.pulse import Pulse
 from lookahead.runner.roster import Join, Roster
 from lookahead.runner.sender import Sender
@@ -145,7 +145,7 @@ class Runner:
                 self._roster.renew_by(self._join)
 
     async def _call(self, gateway: str) -> None:
-        reported = False
+        reported, redial = False, Redial()
         while gateway in self._roster.gateways:
             try:
                 channel = await self._roster.connect(gateway)
@@ -153,12 +153,14 @@ class Runner:
                 if not reported:
                     log.warning("cannot reach %s, and will keep trying: %s", gateway, str(error) or "timed out")
                 reported = True
+                pause = redial.after_failure(error)
             else:
                 log.info("connected to %s", gateway)
-                reported = False
+                reported, began = False, time.monotonic()
                 await self._serve_link(Link(channel, self._links.sender.open_line(channel.send)))
+                pause = redial.after_link(time.monotonic() - began)
                 log.warning("the connection to %s has ended", gateway)
-            await asyncio.sleep(random.uniform(0.2, 1.0))
+            await asyncio.sleep(pause)
 
     async def _serve_link(self, link: Link) -> None:
         self._links.open.add(link)
@@ -235,7 +237,7 @@ class Runner:
         suspects = sum(attempt.suspect and not attempt.over for attempt in self._attempts)
         running, reading = self._running(), self._pressure.reading
         unstarted = sum(not (attempt.pid or attempt.over) for attempt in self._attempts)
-        cpu_capacity = running - unstarted + reading.cpu_room
+        cpu_capacity = running - unstarted + min(reading.cpu_room, reading.memory_room)
         beat = Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
         return beat._replace(is_slow=bool(self._lag.to_report))
 

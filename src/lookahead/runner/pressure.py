@@ -30,6 +30,7 @@ _WEIGHT = 0.4  # Of the newest sample in an average.
 _MOST_PER_CORE = 4  # Scripts that want a core. More would add no work done, and would only slow those that are live.
 _NEW_SCRIPT_CORES = 0.2  # What a script counts for until it has started, and can be measured.
 _AFTER_SHORTAGE, _SHORTAGE_SECONDS = 1.25, 10.0  # Demand comes in bursts, so it reads this high for so long after one.
+_FREE_MEMORY = 0.1  # The share that is left for live scripts to grow into.
 _LIMITS_SECONDS = 10.0  # A container's limits can change while it runs.
 
 
@@ -48,6 +49,7 @@ class Reading(NamedTuple):
     is_crowded: bool = False  # The scripts' own work fills the cores.
     demand: float = 0.0  # The scripts and shadows that are computing or waiting to, for each core.
     cpu_room: int = 1  # This runner's part of the further scripts that the cores can serve.
+    memory_room: int = 1  # The same for the memory that is still free, since scripts may be far larger than reckoned.
 
 
 class Pressure:
@@ -83,9 +85,10 @@ class Pressure:
         rows = self._exchange(own := _Row(now, *shared, self._runnable, expected))
         near = [row for row in rows if row.cores == own.cores]
         runnable_here, expected_here = sum(row.runnable for row in near), sum(row.expected for row in near)
+        sharers = sum(row.memory == own.memory for row in rows)
         capacity = min(
             os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / MEMORY_PER_SCRIPT / len(rows),
-            self._memory.size / MEMORY_PER_SCRIPT / sum(row.memory == own.memory for row in rows),
+            self._memory.size / MEMORY_PER_SCRIPT / sharers,
             self._processes.size / TASKS_PER_SCRIPT / sum(row.processes == own.processes for row in rows),
         )
         load = max(self._load, runnable_here / self.cores, expected_here / self.cores)
@@ -96,7 +99,17 @@ class Pressure:
             demand = _AFTER_SHORTAGE
         spare = max(0.0, _MOST_PER_CORE * max(1, self.cores) - runnable_here)
         cpu_room = math.ceil(spare / _NEW_SCRIPT_CORES / len(near))
-        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand, cpu_room)
+        memory_room = math.ceil(self._spare_memory(len(rows), sharers) / MEMORY_PER_SCRIPT)
+        rooms = cpu_room, max(memory_room, 0 if scripts else 1)
+        self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand, *rooms)
+
+    def _spare_memory(self, on_machine: int, in_group: int) -> float:
+        """Return this runner's part of the bytes that new scripts may have, with so many runners sharing each limit."""
+        total, available = _machine_memory()
+        spare = (available - _FREE_MEMORY * total) / on_machine
+        if group := self._memory.group:
+            spare = min(spare, ((1 - _FREE_MEMORY) * self._memory.size - cgroups.memory_in_use(group)) / in_group)
+        return spare
 
     def _read_limits(self) -> None:
         self._memory, self._processes = self._groups.memory(), self._groups.processes()
@@ -134,6 +147,14 @@ class Pressure:
         share = busy / max(1, total)
         waiting = max(0.0, self._counts[4] / (os.cpu_count() or 1) - 1)
         return max(share + share * waiting, 2 * throttled / max(5, periods))
+
+
+def _machine_memory() -> tuple[int, int]:
+    """Return the bytes that this machine has, and those that can be had without swapping."""
+    total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with suppress(OSError), open("/proc/meminfo") as file:
+        return total, next((int(line.split()[1]) << 10 for line in file if line.startswith("MemAvailable:")), total)
+    return total, total
 
 
 def _join(board: Path | None) -> tuple[int | None, int]:

@@ -1,0 +1,100 @@
+"""How many runs may be live at one node, and how many of those may guess. It has no clock and does no I/O.
+
+A run shows its cost only as its calls end, long after it was let in. So the bound rests on the runs that the node has
+been *carrying*, and rises only while they finish calls at their usual pace. Whatever can fall behind reports its
+*strain*: how long work waits for it, where 1 is as long as work should ever wait. journal/overload-only-queues.md has
+the figures.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+LEAST = 32  # So that a few heavy runs, or a flood of requests, cannot shut out all others.
+ON_TRUST = 256  # Runs whose cost is not known yet, for a node that has a whole core to spare.
+LEAST_GUESSING = 16
+_FEW = 8  # So few runs show no pace.
+_CARRYING_SECONDS = 10.0  # About how long a run takes to show its cost, unless its calls end sooner.
+_CALLS_TO_SHOW = 2
+_RISING_SECONDS, _FADING_SECONDS = 1.0, 3.0  # Load is believed sooner than relief.
+_GAIN_WHEN_BUSY = 0.25  # Work batches by itself as the load rises, so even a full core may carry some more.
+_SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may guess.
+_WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
+_MOST_STORE_STRAIN = 1.5  # A failover says nothing about the load, and must not be remembered for long.
+_PACE_SECONDS, _USUAL_SECONDS = 2.0, 60.0
+_LULL = 0.75  # Of the usual pace.
+_FIRST_PACE = 0.012  # Calls a second for each run, which is expected of runs that have shown nothing yet.
+_NO_PACE = 0.005  # So that runs which hardly ever call come to count as usual.
+
+
+class Reading(NamedTuple):
+    """What a node has seen over a short time."""
+
+    seconds: float
+    runs: int  # That are live.
+    finished: int = 0  # Calls whose results have been saved and used.
+    busy: float = 0.0  # The share of the time in which it was computing, or waiting for a core.
+    strain: float = 0.0  # Its own.
+    store_strain: float = 0.0
+
+
+def _towards(old: float, new: float, steps: float) -> float:
+    return new + (old - new) * math.exp(-steps)
+
+
+class Permits:
+    def __init__(self) -> None:
+        self.most: float = LEAST  # Live runs.
+        self.strain = 0.0
+        self._busy = self._wariness = self._carried = self._pace = 0.0
+        self._usual_pace = _FIRST_PACE
+        self._ceiling: float = ON_TRUST  # The bound when work was last finishing as usual.
+
+    def observe(self, reading: Reading) -> None:
+        seconds, runs = reading.seconds, reading.runs
+        strain = min(_SHED_ALL, max(reading.strain, min(_MOST_STORE_STRAIN, reading.store_strain)))
+        self.strain = _towards(self.strain, strain, seconds / self._memory(self.strain, strain))
+        self._busy = _towards(self._busy, reading.busy, seconds / self._memory(self._busy, reading.busy))
+        self._wariness = max(min(1.0, self.strain), _towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
+        is_lull = self._note_pace(reading)
+        shown = max(seconds / _CARRYING_SECONDS, reading.finished / (_CALLS_TO_SHOW * max(1, runs)))
+        self._carried = _towards(self._carried, runs, shown)
+        idle = max(0.0, 1 - self._busy)
+        gain = min(1.0, max(_GAIN_WHEN_BUSY, 2 * idle)) if self.strain < 1 else _GAIN_WHEN_BUSY
+        on_trust = ON_TRUST * idle * (1 - self._wariness)
+        most = self._carried * (1 + gain * (1 - self.strain)) + on_trust
+        if reading.store_strain >= 1:
+            most = min(most, self.most)
+        elif is_lull:
+            most = min(most, self._ceiling)
+        elif runs > _FEW:  # Each finished call earns a permit. Runs that hardly ever call earn them only slowly.
+            earned = reading.finished + on_trust * seconds / _CARRYING_SECONDS
+            most = min(most, self._ceiling + earned)
+            self._ceiling = max(most, min(self._ceiling, ON_TRUST * (1 - self._wariness)))
+        else:
+            self._ceiling = max(most, ON_TRUST)
+        self.most = max(LEAST, most)
+
+    def room(self, runs: int) -> int:
+        """Return how many new runs may start beside so many live ones."""
+        return max(0, int(self.most) - runs)
+
+    def guessing(self, runs: int) -> int:
+        """Return how many of the live runs may start guesses."""
+        share = min(1.0, (_SHED_ALL - self.strain) / (_SHED_ALL - _SHED_FROM))
+        return min(runs, max(LEAST_GUESSING, int(share * runs)))
+
+    def _note_pace(self, reading: Reading) -> bool:
+        """Tell whether runs are finishing far fewer calls than usual, and so cost less than they are going to."""
+        pace = reading.finished / reading.seconds / max(1, reading.runs)
+        self._pace = _towards(self._pace, pace, reading.seconds / _PACE_SECONDS)
+        if reading.runs <= _FEW:
+            self._usual_pace = _FIRST_PACE
+            return False
+        self._usual_pace = _towards(self._usual_pace, self._pace, reading.seconds / _USUAL_SECONDS)
+        return self._pace + _NO_PACE < _LULL * self._usual_pace
+
+    @staticmethod
+    def _memory(old: float, new: float) -> float:
+        return _RISING_SECONDS if new > old else _FADING_SECONDS
