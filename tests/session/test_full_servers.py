@@ -104,16 +104,16 @@ class Crawl:
         return "parked" if not parts else parts[0].failure.kind if parts[0].failure else parts[0].head.status
 
 
-def crawl(site, count=12, is_first_guessed=False):
+def crawl(site, count=12, guessed_after=0.02):
     """Return the pages that a loop gets, and its seconds."""
 
     async def scenario(fleet):
         run, began = Crawl(fleet), time.monotonic()
-        if is_first_guessed:
+        if not guessed_after:
             run.guess(range(count))
             await asyncio.sleep(0.01)
         else:
-            asyncio.get_running_loop().call_later(0.02, run.guess, range(1, count))
+            asyncio.get_running_loop().call_later(guessed_after, run.guess, range(1, count))
         return [await run.read(item) for item in range(count)], time.monotonic() - began
 
     return play(scenario, site)
@@ -127,12 +127,12 @@ SERVERS = {
 }
 
 
-@pytest.mark.parametrize("is_first_guessed", [False, True])
+@pytest.mark.parametrize("guessed_after", [0, 0.02, 0.73], ids=["with the first", "beside it", "after it"])
 @pytest.mark.parametrize("slots", [1, 3, 8])
 @pytest.mark.parametrize("server", SERVERS.values(), ids=SERVERS)
 @pytest.mark.parametrize("pages", PAGES.values(), ids=PAGES)
-def test_a_busy_page_is_never_the_answer(pages, server, slots, is_first_guessed):
-    got, _ = crawl(Site(*pages, slots=slots, **server), is_first_guessed=is_first_guessed)
+def test_a_busy_page_is_never_the_answer(pages, server, slots, guessed_after):
+    got, _ = crawl(Site(*pages, slots=slots, **server), guessed_after=guessed_after)
     assert got == [pages[0](item) for item in range(12)]
 
 
@@ -152,10 +152,10 @@ def test_a_full_server_keeps_some_overlap():
     assert set(got) == {"<p>The page</p>"} and seconds < 40 * 0.7 / 2.5
 
 
-@pytest.mark.parametrize("is_first_guessed", [False, True])
+@pytest.mark.parametrize("guessed_after", [0, 0.02])
 @pytest.mark.parametrize("pages", PAGES.values(), ids=PAGES)
-def test_a_server_with_room_is_asked_nothing_twice(pages, is_first_guessed):
-    _, seconds = crawl(site := Site(pages[0], latency=(0.5, 1.2)), 40, is_first_guessed)
+def test_a_server_with_room_is_asked_nothing_twice(pages, guessed_after):
+    _, seconds = crawl(site := Site(pages[0], latency=(0.5, 1.2)), 40, guessed_after)
     assert len(site.log) == 40 and seconds < 2
 
 

@@ -85,7 +85,7 @@ def _fields(document: object, path: str = "$", depth: int = 2) -> Iterator[str]:
 class Trust(Enum):
     SURE = "it is like the answers that came alone, and nothing to come would change that"
     LIKELY = "nothing speaks against it so far"
-    UNKNOWN = "there is nothing to compare it with yet"
+    UNKNOWN = "there is too little to compare it with yet"
     DOUBTED = "it is unlike the others"
     REFUTED = "a request that got such an answer in a crowd has got another alone"
 
@@ -136,6 +136,10 @@ class Likeness:
 
     # Judgements.
 
+    @property
+    def has_model(self) -> bool:
+        return bool(self._sure)
+
     def is_refuted(self, answer: Answer) -> bool:
         return self._is_true.get(answer.form) is False
 
@@ -170,6 +174,8 @@ class Likeness:
         models = self._sure or [max([*others, answer], key=lambda it: it.seconds)]
         if self._is_odd(answer, models) or self._lacks_words(answer, models, others) or self._is_repeated(answer):
             return Trust.DOUBTED
+        if len(others) < 2:  # One other answer does not show whether they all differ.
+            return Trust.UNKNOWN
         return Trust.SURE if len({it.form for it in others}) >= _SEASONED else Trust.LIKELY
 
     def _is_set_aside(self, answer: Answer) -> bool:

@@ -9,10 +9,11 @@ from __future__ import annotations
 
 import asyncio
 import time
+from collections.abc import Sequence
 from enum import Enum
 
 from lookahead.core.identity import is_lookup_key
-from lookahead.core.messages import Request
+from lookahead.core.messages import Part, Request
 from lookahead.gateway.early_streams import MOMENT
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
@@ -45,6 +46,14 @@ def awaits_rest(flight: Flight) -> float:
     if flight.held[-1].last or not _may_meet_guesses(flight):
         return 0.0
     return max(0.0, flight.answered_at + MOMENT - time.time())
+
+
+def note_model(flight: Flight, request: Request, parts: Sequence[Part]) -> None:
+    """Learn from a whole answer whose start the script has had already, if no guess can have had a part in it."""
+    if flight.host and not _may_meet_guesses(flight) and sum(len(part.data) for part in parts) <= _LARGEST:
+        likeness = flight.host.answers[flight.call.tool]
+        likeness.arrived(answer := answer_of(request, parts, flight.ended_at - flight.started, 0))
+        likeness.confirm(answer)
 
 
 def _may_meet_guesses(flight: Flight) -> bool:
@@ -111,13 +120,14 @@ class Vetting:
             return Ruling.WAIT
         is_first = not (answer.crowd or flight.began_early)  # Guesses that leave together arrive in any order.
         if trust is Trust.UNKNOWN and any(0 < it.started < flight.ended_at for it in self._others(flight)):
-            patience = _FIRST_CALLS_WAIT * answer.seconds if is_first else _OTHERS_WAIT
+            has_copy = self._likeness.has_copy(answer)
+            patience = _FIRST_CALLS_WAIT * answer.seconds if is_first and not has_copy else _OTHERS_WAIT
             if time.time() < flight.ended_at + min(patience, _OTHERS_WAIT):
                 return Ruling.WAIT
-            if not is_first and answer.seconds < _OTHERS_WAIT / 2 and self._likeness.has_copy(answer):
+            if not is_first and answer.seconds < _OTHERS_WAIT / 2 and has_copy:
                 return Ruling.ASK_AGAIN
             trust = Trust.LIKELY
-        self._close(is_true=trust is Trust.UNKNOWN or (is_first and trust is Trust.LIKELY))
+        self._close(is_true=(is_first or trust is Trust.UNKNOWN) and not self._likeness.has_model)
         return Ruling.KEEP
 
     def _others(self, flight: Flight) -> list[Flight]:
