@@ -78,6 +78,8 @@ def test_a_real_wait_beside_a_slow_disk_counts(machine):
 
 
 def test_the_runtimes_own_work_on_a_request_is_no_wait(scripts):
+    never_blocked = "has_kept_core_since, has_waited_since = lambda _: True, lambda *_: False"
+    scripts.changes = {"script.ordering.brief_waits": never_blocked}  # Its time on a core still counts.
     source = """
 import time
 from lookahead.transport import routes
