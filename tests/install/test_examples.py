@@ -8,6 +8,7 @@ OPTIONS = {"no_edit.py": ["--prefetch", "POST */chat/completions"]}
 
 
 @pytest.mark.parametrize("example", sorted((ROOT / "examples").glob("*.py")), ids=lambda path: path.name)
+@pytest.mark.no_stalls
 def test_an_example_is_right_and_overlaps_its_calls(scripts, example):
     outcome = scripts.same(example, options=OPTIONS.get(example.name, []), together=3)
     assert outcome.code == 0 and outcome.stdout and "STALE" not in outcome.stdout
