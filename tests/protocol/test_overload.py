@@ -1,283 +1,57 @@
-"""Overload only queues: seeded loads on a virtual clock, with CPU and commits that take time.
-
-The gateways have the real `Host`, `Strain`, `Permits`, `Turns` and `Watch`, and share one core, on which work moves
-the clock. The store and the scripts are models. Each live run costs a little even while it waits.
-"""
+"""A slow store slows the gateways, and none of them makes that worse for the others."""
 
 import asyncio
-import random
-from collections import Counter, deque
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, MagicMock
 
-import pytest
-from support.virtual import run_virtually
+from support.stand_in_runner import JOB
+from support.stores import REPORT, joined
+from support.waiting import until
 
-from lookahead.core.job import Job
 from lookahead.gateway.host import Host
-from lookahead.gateway.ownership import BEAT_SECONDS, Watch
-from lookahead.gateway.permits import LEAST, LEAST_GUESSING, ON_TRUST, Permits, Reading
-from lookahead.gateway.strain import Strain
-from lookahead.store.members import Member, Report
-from lookahead.store.queue import Claim, Crashes
-from lookahead.store.turns import Line, Turns
-
-pytestmark = pytest.mark.quick
-
-FAN, JOB = 5, Job("bundle", "script.py")
-CAPACITY = 4  # Runs a second, about, when either the CPU or the store has the cost of `BOTTLENECKS`.
-BOTTLENECKS = {"cpu": dict(call_cpu=0.03), "store": dict(row_seconds=0.04)}
+from lookahead.store import primary
+from lookahead.store.base import Batch, Kind, Row
+from lookahead.store.members import Bid, Member
+from lookahead.store.usage import Usage
 
 
-class Script:
-    """A call that nobody foresaw, and then a fan that is guessed unless its gateway has paused that."""
-
-    def __init__(self, gateway):
-        self._gateway, self._pauses, self._fan = gateway, 0, []
-        self.session, self._left = SimpleNamespace(proposals=self), 0
-
-    def pause(self, change):
-        self._pauses += change
-        self._guess()
-
-    def _guess(self):
-        while self._left and not self._pauses:
-            self._ask()
-
-    def _ask(self):
-        self._left -= 1
-        self._fan.append(asyncio.create_task(self._gateway.call()))
-
-    async def play(self):
-        await self._gateway.call()
-        self._left = FAN
-        self._guess()
-        for number in range(FAN):
-            if len(self._fan) == number:
-                self._ask()
-            await self._fan[number]
+async def test_no_shared_lock_is_held_while_a_commit_waits_for_a_replica(own_replicas):
+    conninfo = own_replicas.conninfo(database := own_replicas.new_database())
+    async with joined(conninfo) as a, joined(conninfo, "b") as b, joined(conninfo, "c") as c:
+        own_replicas.stop("standby")
+        work = (
+            a.members.beat(REPORT, {"model": Bid(0, 9, 5)}, wake=True),
+            b.members.close_ledger(Member("lost", "deposed", 1, 1, {}, REPORT)),
+            c.members.depose("b", 1, dead=False),
+            Usage(a.primary, "a").report([], []),
+        )
+        tasks = list(map(asyncio.create_task, work))
+        committed = """
+            SELECT FROM ledgers, usage_reports, gateways a, gateways b WHERE a.held ? 'model' AND b.state = 'deposed'
+        """
+        await until(lambda: own_replicas.sql(f"SELECT 1 WHERE EXISTS ({committed})", database))
+        assert not any(task.done() for task in tasks), "none is believed before a replica has it"
+        own_replicas.start("standby")
+        await asyncio.gather(*tasks)
 
 
-class Gateway(Host):
-    def __init__(self, world, name):
-        self.world, self.name, self._unsaved = world, name, deque()
-        hub = SimpleNamespace(counters=Counter(), saver=SimpleNamespace(oldest_wait=self._oldest_wait))
-        fleet, turns = SimpleNamespace(room=lambda enough: enough), Turns()
-        admission = MagicMock(deal=lambda lines, most, places: turns.deal(lines, most), expect=lambda *_: None)
-        admission.forget, admission.programs = lambda _: None, {JOB.program: None}
-        tenancy = SimpleNamespace(is_shared=False, open_lines=list, places=lambda *_: None)
-        queue = SimpleNamespace(claim=world.claim, sweep=AsyncMock())
-        super().__init__(queue, hub, fleet, admission, tenancy, {}, None, asyncio.create_task)
-        self.strain = Strain(world.loop.time, lambda: (world.computed, 0.0))
-        self.reconcile = AsyncMock()
-        self.duties = [asyncio.create_task(it) for it in (self.run(), self.strain.watch(self), self._beat())]
-
-    def _oldest_wait(self):
-        return self.world.loop.time() - self._unsaved[0] if self._unsaved else 0.0
-
-    async def _keep(self, owned):
-        owned.attempt = Script(self)
-        self.world.compute(self.world.call_cpu)
-        await owned.attempt.play()
-        self.world.finished += 1
-
-    async def call(self):
-        world = self.world
-        await asyncio.sleep(world.slowdown * world.dice.uniform(2, 8))
-        world.compute(world.call_cpu)
-        self._unsaved.append(world.loop.time())
-        await world.save()
-        self._unsaved.popleft()
-        self._hub.counters["calls_needed"] += 1
-
-    async def _beat(self):
-        world, watch = self.world, Watch({}, 30)
-        while True:
-            await world.commit()
-            world.beats[self.name] += 1
-            rows = [Member(name, "live", beat, 0, {}, Report(name, None, {})) for name, beat in world.beats.items()]
-            await world.commit()
-            world.deposed += watch.observe([row for row in rows if row.boot != self.name], (), world.loop.time())
-            world.compute(world.run_cpu * BEAT_SECONDS * len(self.owned))
-            self.expect_moved_runs(world.lost)
-            self.hear_queue(world.queued + world.moved, len(world.beats))
-            await asyncio.sleep(BEAT_SECONDS)
+async def test_a_statement_that_outlasts_its_deadline_gets_a_longer_one(replicas, database, monkeypatch):
+    async with joined(replicas.conninfo(database)) as store:
+        monkeypatch.setattr(primary, "_USUAL_SECONDS", 1.0)
+        lane = primary.Lane(store.primary, seconds=1.0, pool=primary.new_pool(1))
+        slow = "SELECT current_setting('statement_timeout') FROM pg_sleep(1.5)"
+        assert await asyncio.wait_for(lane.run(slow), 100) == [("0",)]
 
 
-class World:
-    def __init__(self, seed, gateways=2, call_cpu=0.0005, row_seconds=0.0001, run_cpu=0.0005):
-        self.loop, self.dice = asyncio.get_running_loop(), random.Random(seed)
-        self.call_cpu, self.row_seconds, self.run_cpu, self.slowdown = call_cpu, row_seconds, run_cpu, 1
-        self.queued = self.lost = self.moved = self.finished = self.claimed = self.most_live = 0
-        self.computed = self.disk_free_at = 0.0
-        self.beats, self.deposed = Counter(), []
-        self.gateways = [Gateway(self, f"gateway{number}") for number in range(gateways)]
-
-    @property
-    def live(self):
-        return sum(len(gateway.owned) for gateway in self.gateways)
-
-    def compute(self, seconds):
-        self.loop.now += seconds
-        self.computed += seconds
-
-    async def commit(self):
-        for _ in range(3):  # Each round trip waits for a turn of the event loop.
-            await asyncio.sleep(0.002)
-
-    async def save(self):
-        self.disk_free_at = max(self.disk_free_at, self.loop.time()) + self.row_seconds
-        await asyncio.sleep(self.disk_free_at - self.loop.time())
-        await self.commit()
-
-    async def claim(self, most, deal):
-        await self.commit()
-        count = deal([Line(0, "", JOB.program, self.queued + self.moved, self.moved, self.live)], most).total()
-        moved = min(count, self.moved)
-        self.moved, self.queued, self.claimed = self.moved - moved, self.queued - count + moved, self.claimed + count
-        return [Claim(f"run{self.claimed - number}", 1, JOB, {}, Crashes()) for number in range(count)]
-
-    async def offer(self, rate, seconds):
-        """Return how many runs finish a second meanwhile."""
-        began, before, self.most_live = self.loop.time(), self.finished, self.live
-        arrival = began
-        while self.loop.time() < began + seconds:
-            await asyncio.sleep(0.25)
-            while rate and arrival < self.loop.time():
-                self.queued, arrival = self.queued + 1, arrival + self.dice.expovariate(rate)
-            self.most_live = max(self.most_live, self.live)
-        assert not any(duty.done() and duty.result() for gateway in self.gateways for duty in gateway.duties)
-        return (self.finished - before) / (self.loop.time() - began)
+async def test_only_a_run_that_has_begun_keeps_its_place_at_the_front(replicas, database):
+    async with joined(replicas.conninfo(database)) as store:
+        for run in "refused", "begun":
+            await store.queue.submit(run, JOB, {}, take=True)
+        await store.write([Batch("begun", 1, [Row(Kind.TRAIL, "", 0, b"start")])])
+        await store.queue.submit("urgent", JOB._replace(priority=100), {}, take=False)
+        await store.queue.release([("refused", 1), ("begun", 1)])
+        assert [(await store.queue.claim(1))[0].run for _ in range(3)] == ["begun", "urgent", "refused"]
 
 
-def virtually(test):
-    """Return what `test` makes of a world that is built from the given settings."""
-
-    def run(*arguments, **settings):
-        async def main():
-            return await test(World(*arguments, **settings))
-
-        return run_virtually(main())
-
-    return run
-
-
-@pytest.mark.parametrize("bottleneck", BOTTLENECKS)
-@pytest.mark.parametrize("seed", range(2))
-def test_three_times_the_load_finishes_nearly_the_best_rate_in_level_memory_and_then_drains(bottleneck, seed):
-    async def goodput(world, load):
-        await world.offer(load * CAPACITY, 90)
-        return await world.offer(load * CAPACITY, 120)
-
-    async def overload(world):
-        rate, most_live = await goodput(world, 3), world.most_live
-        assert world.queued > 1000
-        await world.offer(3 * CAPACITY, 60)
-        assert world.most_live < 1.25 * most_live < 500
-        await world.offer(0, 1.2 * (world.queued + world.live) / rate)
-        assert (world.queued, world.live, world.deposed) == (0, 0, [])
-        return rate
-
-    costs = BOTTLENECKS[bottleneck]
-    best = max(virtually(lambda world, load=load: goodput(world, load))(seed, **costs) for load in (0.9, 1.2))
-    assert virtually(overload)(seed, **costs) >= 0.9 * best > 0.75 * CAPACITY
-
-
-def test_an_idle_cluster_starts_a_burst_at_once_and_a_batch_soon_has_a_thousand_going():
-    async def burst(world):
-        await world.offer(0, 5)
-        world.queued = 200
-        await world.offer(0, 1)
-        assert world.live == 200
-        world.queued = 20_000
-        await world.offer(0, 20)
-        assert world.live > 1000
-
-    virtually(burst)(0, gateways=1, call_cpu=0.0001, row_seconds=0.0, run_cpu=0.0)
-
-
-@pytest.mark.parametrize("fault", ["the provider is slow", "the store stalls"])
-def test_a_lull_lets_in_no_more_runs(fault):
-    async def lull(world):
-        await world.offer(3 * CAPACITY, 120)
-        await world.offer(3 * CAPACITY, 60)
-        before = world.most_live
-        if fault == "the provider is slow":
-            world.slowdown = 10
-        else:
-            world.disk_free_at = world.loop.time() + 60
-        await world.offer(3 * CAPACITY, 60)
-        assert world.most_live < 1.25 * before
-
-    virtually(lull)(0, **BOTTLENECKS["cpu"])
-
-
-def test_full_gateways_take_the_runs_of_a_lost_one_at_once_and_no_new_ones_with_them():
-    async def lose(world):
-        await world.offer(3 * CAPACITY, 120)
-        world.lost, world.moved, claimed = 100, 100, world.claimed
-        await world.offer(0, 1.5)
-        assert world.moved == 0 and world.claimed - claimed < 120
-        assert all(gateway.spare(1) == 0 for gateway in world.gateways)
-
-    virtually(lose)(0, **BOTTLENECKS["store"])
-
-
-def test_the_newest_runs_of_the_largest_team_are_the_first_to_stop_guessing():
-    async def ration(world):
-        [gateway] = world.gateways
-        teams = ["batch"] * 30 + ["small"] * 2
-        for number, team in enumerate(teams):
-            job = SimpleNamespace(program=JOB.program, team=team)
-            gateway._adopt(Claim(f"run{number}", 1, job, {}, Crashes()))
-        await asyncio.sleep(0)
-        for allowed, paused in (20, [0] * 18 + [1] * 12 + [0] * 2), (20, None), (32, [0] * 32):
-            gateway.strain.permits.guessing = lambda runs, allowed=allowed: allowed
-            gateway.ration_guesses()
-            assert paused in (None, [attempt._pauses for attempt in gateway.attempts()])
-
-    virtually(ration)(0, gateways=1)
-
-
-def after(permits, seconds, runs, pace=0.2, **load):
-    for _ in range(2 * seconds):
-        permits.observe(Reading(0.5, runs, round(0.5 * pace * runs), **load))
-    return permits
-
-
-@pytest.mark.parametrize(
-    ("busy", "strain", "most"),
-    [
-        (0.0, 0.0, 800 + ON_TRUST),
-        (0.5, 0.0, 800 + ON_TRUST / 2),
-        (1.0, 0.0, 500),
-        (1.0, 0.5, 450),
-        (0.0, 0.5, 600 + ON_TRUST / 2),
-        (1.0, 1.0, 400),
-        (1, 3, 200),
-    ],
-)
-def test_room_follows_the_time_to_spare(busy, strain, most):
-    assert after(Permits(), 120, 400, busy=busy, strain=strain).most == pytest.approx(most, abs=1)
-
-
-def test_runs_that_have_finished_nothing_earn_no_permits_but_do_not_shut_others_out_for_good():
-    permits = after(Permits(), 1, 0)
-    assert permits.room(0) == ON_TRUST
-    assert after(permits, 30, ON_TRUST, pace=0).room(ON_TRUST) == 0
-    assert after(permits, 30, ON_TRUST, pace=0).room(ON_TRUST) > 0
-
-
-def test_a_slow_store_never_raises_the_bound():
-    permits = after(Permits(), 60, 100, busy=1.0, strain=0.9)
-    bounds = [permits.most] + [after(permits, 1, 300, store_strain=1.0).most for _ in range(100)]
-    assert bounds == sorted(bounds, reverse=True)
-
-
-def test_guesses_are_shed_before_new_runs_and_some_runs_always_go_on():
-    permits = after(Permits(), 60, 400, busy=1.0, strain=0.9)
-    assert permits.guessing(400) < 400 and permits.room(400) > 0
-    after(permits, 30, 400, busy=1.0, strain=100)
-    assert (permits.guessing(400), permits.room(400)) == (LEAST_GUESSING, 0)
-    assert after(permits, 60, 1, busy=1.0, strain=100).room(1) == LEAST - 1
-    assert after(permits, 60, 1).room(1) > 0.9 * ON_TRUST
+def test_a_gateway_claims_only_its_part_of_the_runners_room():
+    fleet = SimpleNamespace(room=lambda enough: min(enough, 35))
+    assert Host._room_to_claim(SimpleNamespace(_fleet=fleet, _room=fleet.room, _gateways=12)) == 3

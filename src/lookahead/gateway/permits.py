@@ -18,6 +18,7 @@ _FEW = 8  # So few runs show no pace.
 _CARRYING_SECONDS = 10.0  # About how long a run takes to show its cost, unless its calls end sooner.
 _CALLS_TO_SHOW = 2
 _RISING_SECONDS, _FADING_SECONDS = 1.0, 3.0  # Load is believed sooner than relief.
+_FULL_CORE = 0.9
 _GAIN_WHEN_BUSY = 0.25  # Work batches by itself as the load rises, so even a full core may carry some more.
 _SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may guess.
 _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
@@ -37,6 +38,7 @@ class Reading(NamedTuple):
     busy: float = 0.0  # The share of the time in which it was computing, or waiting for a core.
     strain: float = 0.0  # Its own.
     store_strain: float = 0.0
+    backlog: float = 0.0  # The guesses that wait for a full quota, for each call in flight.
 
 
 def _towards(old: float, new: float, steps: float) -> float:
@@ -47,7 +49,7 @@ class Permits:
     def __init__(self) -> None:
         self.most: float = LEAST  # Live runs.
         self.strain = 0.0
-        self._busy = self._wariness = self._carried = self._pace = 0.0
+        self._busy = self._backlog = self._wariness = self._carried = self._pace = 0.0
         self._usual_pace = _FIRST_PACE
         self._ceiling: float = ON_TRUST  # The bound when work was last finishing as usual.
 
@@ -60,8 +62,10 @@ class Permits:
         is_lull = self._note_pace(reading)
         shown = max(seconds / _CARRYING_SECONDS, reading.finished / (_CALLS_TO_SHOW * max(1, runs)))
         self._carried = _towards(self._carried, runs, shown)
-        idle = max(0.0, 1 - self._busy)
-        gain = min(1.0, max(_GAIN_WHEN_BUSY, 2 * idle)) if self.strain < 1 else _GAIN_WHEN_BUSY
+        self._backlog = _towards(self._backlog, min(1.0, reading.backlog), seconds / _FADING_SECONDS)
+        idle = max(0.0, 1 - self._busy / _FULL_CORE)
+        # With a backlog, further runs would finish nothing more. They get only time that the node has no use for.
+        gain = min(1.0, max(_GAIN_WHEN_BUSY * (1 - self._backlog), 2 * idle)) if self.strain < 1 else _GAIN_WHEN_BUSY
         on_trust = ON_TRUST * idle * (1 - self._wariness)
         most = self._carried * (1 + gain * (1 - self.strain)) + on_trust
         if reading.store_strain >= 1:
