@@ -197,7 +197,9 @@ class Link:
                 server.consume_input()
             if (result := server.get_result()) is None:
                 if server.status == psycopg.pq.ConnStatus.BAD:
-                    raise psycopg.OperationalError(f"the connection is lost: {server.get_error_message()}")
+                    raise psycopg.OperationalError(
+                        f"the connection is lost: {server.error_message.decode(errors='replace')}"
+                    )
             elif result.status == ExecStatus.PIPELINE_SYNC:
                 transactions -= 1
             else:
