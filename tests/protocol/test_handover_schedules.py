@@ -53,6 +53,7 @@ from lookahead.store.record import part_row
 CALL = Call("ask", "model", "script.py:1")
 REQUEST = Request("POST", "http://server/v1/chat/completions", (), b"")  # A runner may always send this.
 EFFECT = REQUEST._replace(url="http://tools/")
+FAULT_SECONDS = 200  # A script must end amid the faults. Only a park needs a gateway that lasts for 3 s, as few do.
 STEPS = ["read"] * 5 + ["stream", "left", "effect", "own read", "own effect", "slot"]
 
 
@@ -145,7 +146,7 @@ class World:
 
     async def upset(self):
         hub, rng = self.hubs[0], self.rng
-        while True:
+        while asyncio.get_running_loop().time() < FAULT_SECONDS:
             await asyncio.sleep(rng.choice([0, 0.02, 0.3, 1, 2]) * rng.random())
             if rng.random() < 0.3:
                 self.store.open.clear()
@@ -274,7 +275,7 @@ async def schedule(seed, runner_sends=False):
     await asyncio.sleep(0.1)
     faults = asyncio.create_task(world.upset())
     try:
-        async with asyncio.timeout(2000):
+        async with asyncio.timeout(FAULT_SECONDS + 30):
             await world.script()
     except Stopped as stop:
         [key], why = stop.args, world.stopped.result()
@@ -287,6 +288,7 @@ async def schedule(seed, runner_sends=False):
         record, end = world.store.record("run"), "finished"
         assert (record.trail, record.output[1]) == (world.trail, world.printed)
         assert all(record.parts.get(key, [])[: len(seen)] == seen for key, seen in world.seen.items())
+    assert end == "Park" or asyncio.get_running_loop().time() < FAULT_SECONDS
     assert not faults.done() or faults.result() is None
     assert all(count == 1 for key, count in world.server.sent.items() if "effect" in key)
     assert not errors

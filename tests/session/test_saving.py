@@ -5,7 +5,8 @@ import asyncio
 import pytest
 from support.waiting import until
 
-from lookahead.core.messages import Exit, Granted, Head, Leave, Output, Park, Part, Put, Trail, TrailKept
+from lookahead.core.messages import Exit, Granted, Head, Kept, Leave, Output, Park, Part, Put, Trail, TrailKept
+from lookahead.gateway import saver
 from lookahead.store.base import Kind
 
 EFFECT = "effect.1.0"
@@ -25,6 +26,16 @@ async def test_a_stall_holds_back_the_script_and_not_the_shadow(attempt, store, 
     assert await script.hears(TrailKept) == TrailKept(2)
     assert [kind for kind, *_ in store.saved[run]][:2] == [Kind.TRAIL, Kind.INTENT]
     assert len(sim.log(run)) == 2
+
+
+async def test_a_guesss_result_gathers_until_the_script_asks_for_it(attempt, store, run, monkeypatch):
+    monkeypatch.setattr(saver, "HOLD_SECONDS", 1e6)
+    script = await attempt()
+    script.guess("guessed")
+    await until(lambda: script.arrived["guessed"])
+    assert not (store.saved[run] or script.session.hub.saver._drafts or script.session.hub.saver._writes)
+    await script.get("guessed"), await script.get("asked")
+    assert [(it.key, it.is_early) for it in script.heard if type(it) is Kept] == [("guessed", True), ("asked", False)]
 
 
 async def test_a_resumed_run_gets_the_same_results_and_asks_nothing_again(attempt, sim, run):

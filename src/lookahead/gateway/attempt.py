@@ -62,7 +62,7 @@ class Cut(NamedTuple):
 
 HANDED_OVER = Cut("its gateway has handed it over", 0)
 OUT_OF_BUDGET = Cut("its team has spent its budget", 0)
-_STREAM_CUT = Cut("a node was lost in the middle of a streamed answer", 0)
+_STREAM_CUT = Cut("a streamed answer was cut off, by the loss of a node or beside early calls", 0)
 _EVICTED = Cut("its runner is slow, or has been told to stop", 0)
 _EVICTING_SECONDS = 2.0  # For which a runner's wish holds. One that is slow repeats it late.
 

@@ -1,7 +1,8 @@
 """One attempt's writes to its run's record. None is saved before one that was made earlier.
 
 Nobody waits for most of the trail, for output or for the timeline. Those are held for a moment, so that pieces join
-into one row, and go with the attempt's next write if that comes first.
+into one row, and go with the attempt's next write if that comes first. The results of guesses gather likewise, until
+the script asks for one.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ from collections.abc import Callable, Sequence
 
 from lookahead.core.messages import Output, Part, Trail
 from lookahead.gateway.hub import Hub
-from lookahead.gateway.saver import Draft
+from lookahead.gateway.saver import HOLD_SECONDS, Draft
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
 from lookahead.store.headway import Headway
 from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, trail_row
@@ -61,17 +62,28 @@ class Recorder:
         """Whether its writes are waiting for the store."""
         return bool(self._latest) and time.monotonic() - self._moved_at > _BEHIND_SECONDS
 
-    def row(self, row: Row, then: Callable[[], None] | None = None) -> None:
-        """`then` is called once the row is saved, and never if it is fenced."""
-        draft = self._draft(then, row.kind in UNFENCED)
+    def row(self, row: Row, then: Callable[[], None] | None = None, awaited: bool = True) -> None:
+        """`then` is called once the row is saved, and never if it is fenced. Unless `awaited`, it gathers first."""
+        draft = self._draft(then, row.kind in UNFENCED, awaited)
         draft.rows.append(row)
         draft.size += len(row.data)
 
     def part(
-        self, part: Part, effect: bool, whole: bool, then: Callable[[], None] | None, span: Span | None = None
+        self,
+        part: Part,
+        effect: bool,
+        whole: bool,
+        then: Callable[[], None] | None,
+        span: Span | None = None,
+        awaited: bool = True,
     ) -> None:
         """`whole` says that the call's last part is saved along with this one. `span` is as in `part_row`."""
-        self.row(part_row(part, effect, None if whole or part.number else self.mark, span), then)
+        self.row(part_row(part, effect, None if whole or part.number else self.mark, span), then, awaited)
+
+    def hurry(self) -> None:
+        """Write now what is gathering, since the script has begun to wait for it."""
+        self._release()
+        self._saver.hurry(self._run, self._epoch)
 
     def intent(self, key: str, then: Callable[[], None]) -> None:
         self._intents += 1
@@ -108,7 +120,7 @@ class Recorder:
 
     def after_either(self, then: Callable[[bool], None]) -> None:
         """`then` is told whether the attempt was fenced, once everything so far is saved or refused."""
-        self._draft(None).waiters.append(then)
+        self._draft(None, awaited=False).waiters.append(then)
 
     def forget(self, key: str, then: Callable[[], None]) -> None:
         self._draft(then).forget.append(key)
@@ -142,10 +154,10 @@ class Recorder:
             self._hold(len(row.data))
 
     async def flushed(self) -> None:
-        self._release()
+        self.hurry()
         while self._latest:
             await self._flushed.wait()
-            self._release()
+            self.hurry()
 
     def _hold(self, size: int, room: int = 1) -> None:
         self._held += size
@@ -167,10 +179,11 @@ class Recorder:
         self._held, self._trail, self._output, self._rows = 0, [], {}, []
         return rows
 
-    def _draft(self, then: Callable[[], None] | None, unfenced: bool = False) -> Draft:
-        draft = self._saver.draft(self._run, self._epoch)
+    def _draft(self, then: Callable[[], None] | None, unfenced: bool = False, awaited: bool = True) -> Draft:
+        draft = self._saver.draft(self._run, self._epoch, awaited)
         if draft is not self._latest:
-            self._moved_at = self._moved_at if self._latest else time.monotonic()
+            if not self._latest:
+                self._moved_at = time.monotonic() + (0.0 if awaited else HOLD_SECONDS)
             self._latest = draft
             self._flushed.clear()
             draft.waiters.append(lambda fenced: self._written_out(draft, fenced))
