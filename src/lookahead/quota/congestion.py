@@ -132,6 +132,7 @@ class Congestion:
         self._base = self._extra = self._strikes = self._alarms = 0
         self._episode: Episode | None = None  # Since the provider was last calm.
         self._has_strays = False
+        self._tried_level = 0  # Of the last refusal after which a lone run went on as before.
         self._outage_at = -math.inf  # When the last one ended.
         self._is_clearing = False  # A needed call has been refused twice.
         self._refused: dict[Scope, tuple[float, float]] = {}  # When each one's pause ends, and how long it was.
@@ -408,14 +409,14 @@ class Congestion:
                 self._ceiling = 0
             self._base = max(self._seats(), int(self._ceiling * (1 - _MARGIN)))
             self._extra = 0 if self._ceiling or self._all_exposed() else 2
-            self._has_strays = self._was_stray()
+            if self._review_pause():
+                self._calm_down()
         if self.phase is not Phase.RETURNING:
             return
         if is_back := self._is_back_from_outage(now):
             self._outage_at = now
-        if self._has_strays or is_back or now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
-            self.phase, self._ceiling, self._episode = Phase.CALM, math.inf, None
-            self._troubled.clear()
+        if is_back or now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
+            self._calm_down()
         elif self._bound_at >= self._stepped and now - self._stepped >= self._step_seconds():
             # A guess that tries one more place must not take it from an exposed run that is between two calls.
             if now - self._changed_at < _GAP and now - self._stepped < self._step_seconds() + self.typical:
@@ -425,11 +426,23 @@ class Congestion:
             self._stepped = now
             self._strikes -= self._strikes > 0 and self._window() > self._refused_at  # The provider has recovered.
 
-    def _was_stray(self) -> bool:
-        """At the end of a pause. Only the first of an episode can show that."""
+    def _calm_down(self) -> None:
+        self.phase, self._ceiling, self._episode = Phase.CALM, math.inf, None
+        self._troubled.clear()
+
+    def _review_pause(self) -> bool:
+        """Decide at the end of an episode's first pause whether guesses may come back all at once."""
         if not self._episode or self._strikes or self._is_clearing or self._stake > SHORT_PAUSE:
             return False
-        return self._episode.is_stray((call.number, call.level) for call in self._calls.values() if not call.refused)
+        taken = ((call.number, call.level) for call in self._calls.values() if not call.refused)
+        self._has_strays = self._episode.is_stray(taken)
+        is_lone_run = self._seats() + sum(signal.seats for signal in self._others.values()) <= 1
+        # A lone run may try once whether one brief refusal was a limit, since nobody else would pay for that.
+        if is_lone_run and self._stake <= _WORKED * self.typical and self._episode.lone_level > self._tried_level + 1:
+            self._has_strays |= self._tried_level > 0
+            self._tried_level = self._episode.lone_level
+            return True
+        return self._has_strays
 
     def _is_back_from_outage(self, now: float) -> bool:
         if not (self._episode and self._episode.was_outage()) or self._limits_a_rate():

@@ -33,6 +33,11 @@ class Episode:
         taken = self._answers_at_level + sum(self._is_test(number, level) for number, level in in_flight)
         return taken >= _ENOUGH and self._refusals <= _RARE * taken
 
+    @property
+    def lone_level(self) -> int:
+        """The calls at once when its only refusal came, or 0 if it has had more."""
+        return self._level if self._refusals == 1 else 0
+
     def was_outage(self) -> bool:
         """Tell whether the provider went on refusing nearly every call, however few there were."""
         is_long = self._refused_at - self._began >= _OUTAGE_SECONDS and self._refusals >= _ENOUGH
