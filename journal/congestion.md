@@ -161,7 +161,7 @@ last `Retry-After`. Runs that have gained wait out the pause instead.
 | A prefetchable needed call or an idempotent side effect, refused while guesses may be the cause | Nothing. It goes again after `Retry-After`, for up to 10 minutes. |
 | The same, failing or timing out beside guesses | Only the last try. It gets one more, three after 503, or up to 12 if the provider is under strain, until one has had no guess beside it or in the 2 s before. If it timed out in a queue, guesses end first. |
 | A prefetchable needed call that gets any other answer but a success, 302, 303, 404 or 410, beside its run's guesses | Only one more try, which goes once those guesses have ended. |
-| Any other side effect, refused while guesses may be the cause | The refusal, [only to retry it](../docs/quota.md#a-refused-side-effect). A side effect waits out a pause that guesses may have caused before it is sent. |
+| Any other side effect, refused while guesses may be the cause | The refusal, [only to retry it](../docs/quota.md#failures-beside-guesses). A side effect waits out a pause that guesses may have caused before it is sent. |
 | A side effect that fails otherwise, or a prefetchable call on the script's own transport | The failure, since it is never sent again. |
 | A needed call, with a refusal that no wait cures | The refusal, at once. That is an empty account, a spend limit, a day's limit, a request that is larger than the limit, `x-should-retry: false`, or a `Retry-After` of over 10 minutes. |
 | Any call, with no guesses about | The failure, as under `python`. |
