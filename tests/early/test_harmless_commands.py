@@ -32,7 +32,7 @@ def watcher():
 @pytest.fixture
 def traced(watcher, tmp_path):
     def run(*line):
-        tracer = watcher.attach()
+        tracer = watcher.attach(20_000)
         done = subprocess.run(line, cwd=tmp_path, stdin=subprocess.DEVNULL, capture_output=True, text=True)
         files = report(tracer, True)[1]
         return done.stdout, files and sorted(os.path.relpath(path, tmp_path) for path in files)
@@ -61,6 +61,12 @@ def provider(scripts):
 )
 def test_the_tracer_reports_what_a_command_has_changed(traced, line, printed, files):
     assert traced("sh", "-c", line) == (printed, files)
+
+
+def test_a_command_with_too_many_calls_is_let_go(watcher):
+    tracer = watcher.attach(5)
+    assert b"TracerPid:\t0\n" in subprocess.check_output(["cat", "/proc/self/status"])
+    assert report(tracer, True) == (6, None)
 
 
 def test_a_connection_proves_nothing_and_is_made(traced):
@@ -92,7 +98,7 @@ def test_a_process_that_outlives_its_command_is_let_go(traced, tmp_path):
 
 
 def test_a_command_goes_on_if_its_tracer_is_killed(watcher):
-    tracer = watcher.attach()
+    tracer = watcher.attach(20_000)
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as command:
         with open(f"/proc/{command.pid}/status") as status:
             pid = int(status.read().partition("TracerPid:")[2].split()[0])
@@ -103,7 +109,7 @@ def test_a_command_goes_on_if_its_tracer_is_killed(watcher):
 
 
 def test_a_command_that_never_starts_leaves_the_script_untraced(watcher):
-    assert report(watcher.attach(), False) == (0, None)
+    assert report(watcher.attach(20_000), False) == (0, None)
     wait_until(lambda: "TracerPid:\t0\n" in open("/proc/thread-self/status").read())  # noqa: SIM115
 
 
@@ -215,7 +221,7 @@ def test_which_servers_may_see_the_runs_folder(monkeypatch, tmp_path, distance, 
 
 
 @pytest.mark.quick
-@pytest.mark.parametrize(("waits", "share"), [([5.0] * 100, (0.1, 0.3)), ([5.0] + [0.0] * 99, (1, 1))])
+@pytest.mark.parametrize(("waits", "share"), [([5.0] * 100, (0.04, 0.1)), ([5.0] + [0.0] * 99, (1, 1))])
 def test_tracing_stops_unless_it_pays(monkeypatch, waits, share):
     clock = [1.0]
     monkeypatch.setattr(exposure, "monotonic", lambda: clock[0])

@@ -30,16 +30,21 @@ if TYPE_CHECKING:
 _SCRIPT, _COMMAND = "script", "command"
 _SHORTEST_KEY, _LONGEST_SCRIPT, _MOST_WORDS = 16, 1 << 16, 16
 _SCRIPT_ENDINGS = "", ".sh", ".bash", ".zsh", ".py", ".js", ".mjs", ".ts", ".rb", ".pl"
-_SECONDS_A_SYSTEM_CALL, _SECONDS_A_TRACER = 40e-6, 0.003
+_SECONDS_A_SYSTEM_CALL, _SECONDS_A_TRACER = 100e-6, 0.003
 
 
 class Allowance:
-    """How long commands may be slowed by tracing: for 2% of the waits for models, and half of what guesses save."""
+    """How long commands may be slowed by tracing: for 1% of the waits for models, and half of what guesses save."""
 
     def __init__(self) -> None:
-        self.seconds = 0.25
+        self.seconds = 0.1
         self.free_calls = 0  # Model calls until the guesses that a proof has released can have paid.
         self._asked_at = self._longest = 0.0
+
+    @property
+    def most_calls(self) -> int:
+        """One command may be slowed by half a model call, within bounds."""
+        return int(min(max(0.25, self._longest / 2), 2.0) / _SECONDS_A_SYSTEM_CALL)
 
     def model_asked(self) -> None:
         self.wait_ended()
@@ -49,7 +54,7 @@ class Allowance:
         if self._asked_at:
             waited, self._asked_at = monotonic() - self._asked_at, 0.0
             self._longest = max(self._longest, waited)
-            self.seconds += self._longest / 2 if waited < self._longest / 10 else waited / 50
+            self.seconds += self._longest / 2 if waited < self._longest / 10 else waited / 100
 
 
 class Keys:
@@ -119,7 +124,7 @@ class Exposure:
     def __init__(self, journal: Journal, own_folder: str | None) -> None:
         """`own_folder` is that of a cluster run, which no other machine mounts."""
         self._journal, self._own_folder = journal, own_folder and os.path.join(os.path.realpath(own_folder), "")
-        self.keys, self._allowance, self._secrets = Keys(), Allowance(), disks.SecretFolders()
+        self.keys, self.allowance, self._secrets = Keys(), Allowance(), disks.SecretFolders()
         self._is_new = bool(own_folder) and not journal.ledger.writes  # No attempt can have told of it.
         if own_folder and self._is_new:
             self._secrets.add(own_folder)
@@ -202,7 +207,7 @@ class Exposure:
         """Begin an era at a model server that can see a file which a command has changed."""
         if not (server := model_server_in(reads)) or FIXED in reads:
             return
-        self._allowance.model_asked()
+        self.allowance.model_asked()
         self._hosts[server] = host
         changes = self._changes[disks.distance(host)] if any(self._changes) else 0
         if self._followed.get(server, 0) < changes:
@@ -211,8 +216,8 @@ class Exposure:
 
     def wants_proof(self) -> bool:
         """Tell whether it is worth tracing the next command."""
-        self._allowance.wait_ended()
-        is_affordable = self._allowance.seconds > 0 or self._allowance.free_calls > 0
+        self.allowance.wait_ended()
+        is_affordable = self.allowance.seconds > 0 or self.allowance.free_calls > 0
         return bool(self._hosts) and is_affordable and self._journal.ledger.trust_in_commands != MISLED
 
     def command_untraced(self) -> None:
@@ -221,7 +226,7 @@ class Exposure:
 
     def command_ended(self, calls: int, files: list[str] | None) -> bool:
         """Take a tracer's report, and return whether it has made commands trusted."""
-        self._allowance.seconds -= _SECONDS_A_TRACER + calls * _SECONDS_A_SYSTEM_CALL
+        self.allowance.seconds -= _SECONDS_A_TRACER + calls * _SECONDS_A_SYSTEM_CALL
         with self._journal.lock:
             has_reached = files is None or not disks.are_local(files)
             in_sight = [path for path in files or () if not self._secrets.hides(path, _COMMAND)]
@@ -233,7 +238,7 @@ class Exposure:
             after = MISLED if before == MISLED else TRUSTED if is_harmless else MISLED if before == TRUSTED else DOUBTED
             if after != before:
                 self._journal.trust_commands(after)
-                self._allowance.free_calls = 3 * (after == TRUSTED)
+                self.allowance.free_calls = 3 * (after == TRUSTED)
             return after == TRUSTED != before
 
     def _count_change(self, files: list[str]) -> bool:
