@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from support.scripts import NO_STALLS
 
 from lookahead.core.messages import Arrived, Exit, Head, Kept, Need, Part, Trail
 from lookahead.core.nodes import GoAhead, Hello, Outcome, Unsent
@@ -66,7 +67,8 @@ async def test_a_script_waits_for_a_second_commit_only_if_a_lookup_was_saved_wit
     assert any(trail.awaited for trail in attempt.of(Trail)) == is_early
 
 
-TOLD = """
+TOLD = f"""
+    {NO_STALLS}  # Or a stall in one attempt would give its lookup another key.
     import httpx, os, signal, lookahead
     ask = lookahead.tool(prefetch=True)(lambda: httpx.get(os.environ["AGENT_URL"], trust_env=False))
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

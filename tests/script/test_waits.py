@@ -133,8 +133,10 @@ asyncio.run(main())
 }
 
 
+@pytest.mark.no_stalls  # After a stall, a lookup that has gone early is made again at once.
 @pytest.mark.parametrize("name", POLITE)
-def test_a_polite_loop_stays_polite(run, name):
+def test_a_polite_loop_stays_polite(run, scripts, name):
+    del scripts.changes["shadow.pauses"]
     searches = [call for call in run(POLITE[name])[1] if call[0].startswith("search")]
     assert len(searches) >= 5
     assert min(later[2] - earlier[3] for earlier, later in itertools.pairwise(searches)) >= 0.2
