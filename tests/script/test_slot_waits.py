@@ -460,3 +460,58 @@ asyncio.run(main()), print("late")
 def test_a_deadline_that_cannot_be_held_parks_before_the_script_hears_of_it(scripts, source):
     outcome, _ = run(scripts, FREED_AT_THE_END + source)
     assert (outcome.code, outcome.stdout) == (PARKED, ""), outcome.stderr
+
+
+LIBRARY = """
+import datetime, time
+
+def by_the_calendar(attempt, limit):
+    start = datetime.datetime.now()
+    while not attempt():
+        elapsed = (datetime.datetime.now() - start).total_seconds()
+        if elapsed >= limit:
+            return False
+        time.sleep(0.01)
+    return True
+
+def _is_over(deadline):
+    return time.monotonic() + 0.01 > deadline
+
+def by_a_helper(attempt, limit):
+    deadline = time.monotonic() + limit
+    while not attempt():
+        if _is_over(deadline):
+            return False
+        time.sleep(0.01)
+    return True
+
+def timed(attempt):
+    start = time.monotonic()
+    attempt(), time.sleep(0.01)
+    return time.monotonic() - start
+"""
+RETRIES = """
+import os, tenacity
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "site-packages"))
+import retries
+
+def second_works(name):
+    tries = []
+    return lambda: tries.append(post(f"quick/{name}")) or len(tries) > 1
+
+def by_tenacity(attempt, limit):
+    failed, stop = tenacity.retry_if_not_result(bool), tenacity.stop_after_delay(limit)
+    return tenacity.Retrying(stop=stop, retry=failed, retry_error_callback=lambda _: False)(attempt)
+
+loops = retries.by_the_calendar, retries.by_a_helper, by_tenacity
+jobs = [pool.submit(loop, second_works(loop.__name__), SECONDS) for loop in loops]
+logged = pool.submit(retries.timed, second_works("timed"))
+post("set")
+print(*(job.result() for job in jobs), logged.result() > SECONDS, *(loop(bool, 0.2) for loop in loops))
+"""
+
+
+def test_a_librarys_deadline_leaves_it_out_and_its_timings_do_not(scripts):
+    scripts.write(LIBRARY, "site-packages/retries.py")
+    outcome, _ = run(scripts, RETRIES)
+    assert outcome.stdout.split() == ["True"] * 4 + ["False"] * 3, outcome.stderr

@@ -11,7 +11,7 @@ MODULES = """
     grpc grpc.aio httpcore httpcore2 httpx httpx2 logging.handlers mmap multiprocessing.pool multiprocessing.spawn
     numpy.random pathlib pg8000 psycopg psycopg2 pycurl pymysql queue random redis requests secrets select selectors
     shutil signal smtplib socket sqlite3 ssl subprocess tempfile threading urllib.request uuid
-    cffi multiprocessing.synchronize pandas psutil trio uvloop uuid_utils
+    cffi multiprocessing.synchronize pandas psutil tenacity trio uvloop uuid_utils
 """.split()
 
 

@@ -7,8 +7,8 @@ import os
 import sys
 from _thread import _count
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from functools import cache, lru_cache
+from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import cache, lru_cache, partial
 from types import CodeType, FrameType, FunctionType
 
 from lookahead.process import late_threads
@@ -24,6 +24,7 @@ Place = tuple[str, int, int, int, int]
 _places: dict[tuple[int, int], tuple[Place, CodeType]] = {}  # By address: a code's own hash reads it all.
 relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
 _looking = RLock()
+_main_frame: dict[int, Callable[[], FrameType]] = {}  # By process id.
 _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")
 _COROUTINE, RESUMABLE = 0x80, 0x2A0  # Flags of code. The second is for generators of both kinds too.
 _OPTIMIZED = 0x1  # The flag of a function's code.
@@ -81,9 +82,37 @@ def start_relay(work: Callable[..., object], *args: object) -> None:
         start_new_thread(serve, ())
 
 
+def all_frames() -> AbstractContextManager[dict[int, FrameType]]:
+    """Give each thread's innermost frame. Follow another thread's `f_back` only inside this."""
+    return _holding_still(sys._current_frames)
+
+
+def note_main_thread() -> None:
+    """Call this on the main thread, so that `main_frame` need not look at every other."""
+    with suppress(ImportError, OSError):
+        from lookahead.process import cpython
+
+        state = cpython.function("PyThreadState_Get")
+        state.restype = cpython.Word
+        _main_frame[os.getpid()] = partial(cpython.function("PyThreadState_GetFrame"), cpython.Word(state()))
+
+
+def main_frame() -> AbstractContextManager[FrameType | None]:
+    """As `all_frames`, for the main thread alone."""
+    return _holding_still(_find_main_frame)
+
+
+def _find_main_frame() -> FrameType | None:
+    if find := _main_frame.get(os.getpid()):  # A fork may have lost that thread.
+        with suppress(ValueError):  # It is running no Python code.
+            return find()
+        return None
+    return sys._current_frames().get(sys.modules["threading"].main_thread().ident or 0)
+
+
 @contextmanager
-def all_frames() -> Iterator[dict[int, FrameType]]:
-    """Each thread's innermost frame. Follow another thread's `f_back` only inside this.
+def _holding_still(look: Callable[[], Any]) -> Iterator[Any]:
+    """Give what `look` finds of other threads' frames, with no collection meanwhile.
 
     Python makes a frame's object on first use. If that starts a collection, the frame's own thread can run meanwhile,
     and leave the frame, which crashes the interpreter.
@@ -92,7 +121,7 @@ def all_frames() -> Iterator[dict[int, FrameType]]:
         was_enabled = gc.isenabled()
         gc.disable()
         try:
-            yield sys._current_frames()
+            yield look()
         finally:
             if was_enabled:
                 gc.enable()
@@ -214,10 +243,10 @@ def line() -> str:
 
 def _waiting_frame() -> FrameType | None:
     """For a library's thread or task: where the main thread, or the task of its event loop, stands in the script."""
-    if (threading := sys.modules.get("threading")) is None:
+    if "threading" not in sys.modules:
         return None
-    with all_frames() as frames:
-        return _place_in_script(frames.get(threading.main_thread().ident))
+    with main_frame() as frame:
+        return _place_in_script(frame)
 
 
 def _place_in_script(frame: FrameType | None) -> FrameType | None:

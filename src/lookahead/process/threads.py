@@ -12,6 +12,7 @@ import _thread
 import select
 import sys
 import time
+from _contextvars import ContextVar
 from _thread import RLock as RLock
 from _thread import _local
 from _thread import allocate_lock as allocate_lock
@@ -25,6 +26,12 @@ if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
     from typing import Any
 
+CROWD = 16
+"""So many threads or calls at once are a crowd, whose members must not all be woken or looked at for one of them."""
+made_way: ContextVar[Any] = ContextVar("lookahead.made_way", default=None)
+"""The lock on which an event loop waits while this thread begins a request for it."""
+starting: set[Any] = set()
+"""Those locks, of the threads that have yet to sleep for the first time."""
 POLLIN, POLLOUT = 1, 4
 poll: Callable[[], Any] = getattr(select, "poll", None)  # type: ignore[assignment]
 get_ident: Callable[[], int] = staticmethod(_real_ident)
@@ -76,7 +83,15 @@ class Local:
         return self._real if get_ident() == _real_ident() else sys.modules["greenlet"].getcurrent()
 
 
+def step_aside() -> None:
+    """This thread is about to sleep, so an event loop that has made way for it may go on."""
+    if (lock := made_way.get()) in starting:
+        starting.discard(lock)
+        lock.release()
+
+
 def pause(seconds: float) -> None:
+    step_aside()
     (time.sleep if are_green() else _real_sleep)(seconds)
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Iterable
 
 from lookahead.core import unrecorded
 from lookahead.record import spool, trail
@@ -20,11 +21,11 @@ def check(folder: str) -> None:
         raise witness.Incomplete(folder, "its trail")
     if os.path.exists(os.path.join(folder, "record.db")) or os.path.exists(unrecorded.path_in(folder)):
         return
-    if has_intents or _got_past_a_request(spool.read(path)):
+    if has_intents or _got_past_a_request(spool.each_entry(path)):
         raise witness.Incomplete(folder, "its record.db")
 
 
-def _got_past_a_request(entries: list[bytes]) -> bool:
+def _got_past_a_request(entries: Iterable[bytes]) -> bool:
     """Whether the script went on after an HTTP side effect. Only a sidecar that has begun its record sends one."""
     senders = set()
     for step in (trail.decode(entry) for entry in entries if trail.kind_of(entry) is trail.Step):

@@ -5,7 +5,7 @@ from __future__ import annotations
 from time import monotonic
 
 from lookahead.core.messages import Need, Wrote
-from lookahead.process.threads import are_green, get_ident
+from lookahead.process.threads import CROWD, are_green, get_ident
 from lookahead.script import inputs
 from lookahead.script.files import raw
 from lookahead.script.threads.summons import Summons
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from lookahead.script.ordering.writes import Writes
     from lookahead.script.replay.steps import Steps
     from lookahead.shadow.processes.fork import Scene
+    from lookahead.transport import Handover
 
 _SUMMON_AGAIN = 0.02
 _LATE = 0.1  # The longest that news of quick tools waits for company.
@@ -79,41 +80,48 @@ class Liaison:
             if late:
                 self.link.poll()
 
-    def ask(self, need: Need) -> None:
+    def ask(self, need: Need, handover: Handover) -> None:
         """Send a request to the agent, behind all that has been recorded so far."""
         inputs.flush()
         self._journal.flush()
         self.link.send(need)
         if not need.sent:
-            self.link.slot_waits.begin(self.steps.strands.current(), need.key)
-        if need.effect and self.home.is_local:  # The sidecar makes sure of this too, once it has synced the intent.
+            self.link.slot_waits.begin(self.steps.strands.current(), need.key).handover = handover
+        # The sidecar makes sure of this too, once it has synced the intent. For a crowd, it does so once for many.
+        if need.effect and self.home.is_local and len(self.link.in_flight) < CROWD:
             self._journal.flush(sync=True)
 
-    def wait(self, ready: Callable[[], object], key: str | None, deadline: float | None = None) -> None:
-        """Wait for the agent. On the main thread, that is also the time to fork a snapshot."""
+    def wait(
+        self, ready: Callable[[], object], key: str | None, deadline: float | None = None, topic: object = None
+    ) -> None:
+        """Wait for the agent, as `Link.wait` does. On the main thread, that is also the time to fork a snapshot."""
         if not self._overdue.hears_clocks:
-            return self._wait(ready, key, deadline)
-        return self._overdue.wait(self._wait, ready, key, deadline)
+            return self._wait(ready, key, deadline, topic)
+        return self._overdue.wait(self._wait, ready, key, deadline, topic)
 
     def before_end(self) -> None:
         self._overdue.before_end()
 
-    def _wait(self, ready: Callable[[], object], key: str | None, deadline: float | None) -> None:
-        link = self.link
+    def _wait(self, ready: Callable[[], object], key: str | None, deadline: float | None, topic: object) -> None:
+        link, is_main = self.link, get_ident() == self.steps.main_thread
         self.steps.order.baton.rest()
         if self.must_not_fork():
-            return link.wait(ready, deadline)
+            return link.wait(ready, deadline, topic)
+
+        def may_fork() -> object:
+            return link.snapshot and (is_main or (key in link.in_flight and len(link.in_flight) < CROWD))
+
         while True:
-            link.wait(lambda: ready() or link.snapshot, deadline)
-            if ready() or not link.snapshot:
+            link.wait(lambda: ready() or may_fork(), deadline, None if is_main else topic)
+            if ready() or (deadline is not None and not may_fork() and monotonic() >= deadline):
                 return None
-            if get_ident() == self.steps.main_thread:
+            if is_main:
                 self.serve_snapshot(key)
             elif deadline is None:
-                link.wait(ready, monotonic() + _SUMMON_AGAIN)  # The others of a group get a moment to join it.
+                link.wait(ready, monotonic() + _SUMMON_AGAIN, topic)  # The others of a group get a moment to join it.
                 self.summons.send(key)
             else:
-                return link.wait(ready, deadline)
+                return link.wait(ready, deadline, topic)
 
     def serve_snapshot(self, key: str | None, group: tuple[str, ...] = ()) -> None:
         """Fork a snapshot if the agent wants one. `key` is that of the call in which the script is waiting."""

@@ -1,10 +1,15 @@
-"""The script's end of the socket to its agent. It has no thread of its own: whoever waits, reads."""
+"""The script's end of the socket to its agent. It has no thread of its own: whoever waits, reads.
+
+One waiter reads at a time, and the others follow. A follower names the topic that it waits for, and only a message on
+that topic wakes it, so a message costs the same however many are waiting. A reader that leaves wakes one successor.
+"""
 
 from __future__ import annotations
 
 import _socket
 from collections import deque
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 
 from lookahead.core import wire
@@ -23,7 +28,8 @@ from lookahead.core.messages import (
     TrailKept,
     Worked,
 )
-from lookahead.process.threads import POLLIN, POLLOUT, RLock, allocate_lock, are_green, lock_to_wait_on, wait_for_events
+from lookahead.process import threads
+from lookahead.process.threads import CROWD, POLLIN, POLLOUT, RLock, allocate_lock, are_green, wait_for_events
 from lookahead.script.boundary.slot_waits import SlotWaits
 
 TYPE_CHECKING = False
@@ -63,7 +69,11 @@ class Link:
         self._unsent = bytearray()
         self._sending = RLock()
         self._reading: Any = RLock()
-        self._waiters: list[Any] = []
+        self._pushing = allocate_lock()  # Held by the one follower that keeps trying a full socket.
+        self._followers: dict[Any, None] = {}  # The lock that each sleeps on, oldest first.
+        self._waking: Any = None  # That of the one who was last roused.
+        self._roused: deque[Any] = deque()  # The locks of followers who have news. Each wakes the next.
+        self._listeners: dict[object, list[Callable[[], object]]] = {}  # By topic.
         self.inboxes: dict[str, deque[Any]] = {}  # For each key asked for: its `Part`, `Granted` and `Kept` messages.
         self.in_flight: dict[str, str | None] = {}  # The call id of each request that the agent has yet to finish.
         self.slot_waits = SlotWaits(self.inboxes)
@@ -73,7 +83,7 @@ class Link:
         self.lanes: str | None = None  # The same for a fork for lanes.
         self.has_polled = False  # The agent says so, and the wait has yet to be counted.
         self.trail_kept = 0
-        self.waiting: list[float] = []  # When each wait began that is under way.
+        self.waiting: set[object] = set()  # A token for each wait that is under way.
         self.waited_long_at = float("-inf")  # When the last one ended that a fault may have drawn out.
         self._noticed = False
         self.on_work: Callable[[Worked], None] = lambda _: None
@@ -113,11 +123,14 @@ class Link:
         """Take in what has arrived, without waiting."""
         if self._reading.acquire(blocking=False):
             self._read(0)
+            self._hand_over()
 
-    def wait(self, ready: Callable[[], object], deadline: float | None = None) -> None:
+    def wait(self, ready: Callable[[], object], deadline: float | None = None, topic: object = None) -> None:
+        """Wait until `ready`. The `topic` is the key or the trail's length that it hangs on, or None for any news."""
         if type(self._reading) is RLock and are_green():  # They share one real thread, which would hold it for all.
             self._reading = allocate_lock()
-        self.waiting.append(began := monotonic())
+        began = monotonic()
+        self.waiting.add(token := object())
         try:
             while not ready():
                 seconds = self._longest_poll()
@@ -127,11 +140,30 @@ class Link:
                     self.push(is_waiting=True)
                     self._read(0 if ready() else seconds)
                 else:
-                    self._follow(ready, seconds)
+                    self._follow(ready, topic, deadline)
         finally:
             if (now := monotonic()) - began > _LONG_WAIT:
                 self.waited_long_at = now
-            self.waiting.remove(began)
+            self.waiting.discard(token)
+            self._hand_over()
+
+    def listen(self, topic: object, wake: Callable[[], object]) -> None:
+        """Have `wake` called once, on any thread, when there is news on this topic. Somebody has to be reading."""
+        (listeners := self._listeners.setdefault(topic, [])).append(wake)
+        if self._listeners.get(topic) is not listeners:  # There is no lock, which a signal's handler could wait behind.
+            _call(wake)
+
+    def forget(self, topic: object, wake: Callable[[], object]) -> None:
+        """Undo `listen`."""
+        if wake in (listeners := self._listeners.get(topic, [])):
+            listeners.remove(wake)
+            if not listeners:
+                self.wake(topic)
+
+    def wake(self, topic: object) -> None:
+        """Have those who wait for this topic look again."""
+        for wake in tuple(self._listeners.pop(topic, ())):
+            _call(wake)
 
     def wait_beside(self, fd: int, events: int, deadline: float) -> None:
         """Wait until something has arrived, or another descriptor has one of these poll events. It may end early."""
@@ -140,6 +172,7 @@ class Link:
             self.push(is_waiting=True)
         if self._reading.acquire(blocking=False):
             self._read(seconds, {fd: events})
+            self._hand_over()
         else:
             wait_for_events({fd: events}, min(seconds, _SHORTEST_POLL))
 
@@ -168,32 +201,62 @@ class Link:
     def _longest_poll(self) -> float:
         return _DORMANT_POLL if self._dormant else _LONGEST_POLL
 
-    def _follow(self, ready: Callable[[], object], seconds: float) -> None:
-        """Another thread is reading: sleep until it has read something."""
-        woken = lock_to_wait_on()
+    def _follow(self, ready: Callable[[], object], topic: object, deadline: float | None) -> None:
+        """Another thread is reading: sleep until it has read something on this topic, or has left."""
+        woken, is_pusher = threads.lock_to_wait_on(), False
         woken.acquire()
-        self._waiters.append(woken)
-        if self._unsent:
-            self.push()
-            seconds = min(seconds, _SHORTEST_POLL)
-        if self._reading.acquire(blocking=False):
-            self._read(0)
-        if not ready():
-            woken.acquire(timeout=seconds)
+        rouse = partial(self._rouse, woken)
+        try:
+            self._followers[woken] = None
+            self.listen(topic, rouse)
+            seconds = self._longest_poll() * (1 if topic is None else 1 + len(self._followers) // CROWD)
+            if self._unsent:
+                self.push()
+            if self._unsent and (is_pusher := self._pushing.acquire(blocking=False)):
+                seconds = _SHORTEST_POLL
+            if deadline is not None:
+                seconds = max(0.0, min(seconds, deadline - monotonic()))
+            if self._reading.acquire(blocking=False):  # The reader left before it could know of this follower.
+                self._reading.release()
+            elif not ready():
+                threads.step_aside()
+                woken.acquire(timeout=seconds)
+        finally:
+            if is_pusher:
+                self._pushing.release()
+            self._followers.pop(woken, None)
+            self.forget(topic, rouse)
+            self._wake_next()
+
+    def _rouse(self, woken: Any) -> None:
+        """Hundreds that woke at once would spend their time contending for the interpreter."""
+        self._roused.append(woken)
+        self._wake_next()
+
+    def _wake_next(self) -> None:
+        with suppress(IndexError):
+            while self._waking not in self._followers:
+                self._waking = woken = self._roused.popleft()
+                _call(woken.release)
+
+    def _hand_over(self) -> None:
+        """Wake the newest follower if nobody is reading. It is the likeliest to stay."""
+        if self._followers and self._reading.acquire(blocking=False):
+            self._reading.release()
+            with suppress(KeyError):
+                _call(self._followers.popitem()[0].release)
 
     def _read(self, seconds: float, beside: dict[int, int] | None = None) -> None:
         """Called with the reading lock, which it releases."""
         try:
             events = {self._fd: POLLIN | (POLLOUT if self._unsent else 0), **(beside or {})}
+            if seconds:
+                threads.step_aside()
             if not seconds or self._fd in wait_for_events(events, seconds):
                 self._receive()
         finally:
             self._reading.release()
-            while self._waiters:
-                try:
-                    self._waiters.pop().release()
-                except IndexError:
-                    break
+            self.wake(None)
 
     def _receive(self) -> None:
         try:
@@ -210,8 +273,11 @@ class Link:
             if kind in (Part, Granted, Kept):
                 if (inbox := self.inboxes.get(message.key)) is not None:
                     inbox.append(message)
+                    self.wake(message.key)
             elif kind is TrailKept:
-                self.trail_kept = max(self.trail_kept, message.length)
+                before, self.trail_kept = self.trail_kept, max(self.trail_kept, message.length)
+                for length in range(before, message.length) if self._listeners else ():
+                    self.wake(length + 1)
             elif kind is Awaited:
                 if message.key in self.inboxes:
                     self.awaited.add(message.key)
@@ -219,10 +285,8 @@ class Link:
                 self.offered.add(message.key)
             elif kind is Worked:
                 self.on_work(message)
-            elif kind is Snapshot and message.for_lanes:
-                self.lanes = message.address
             elif kind is Snapshot:
-                self.snapshot = message.address
+                self._note_snapshot(message)
             elif kind is Polled:
                 self.has_polled = True
             elif kind is Rest:
@@ -232,3 +296,16 @@ class Link:
                 say(message.text)
             elif kind is Park:
                 self._on_park(message)
+
+    def _note_snapshot(self, message: Snapshot) -> None:
+        if message.for_lanes:
+            self.lanes = message.address
+        else:
+            self.snapshot = message.address
+        for key in list(self.in_flight) if len(self.in_flight) < CROWD else ():
+            self.wake(key)
+
+
+def _call(wake: Callable[[], object]) -> None:
+    with suppress(RuntimeError):  # It has been woken already.
+        wake()

@@ -36,11 +36,24 @@ in_own_transport = ContextVar("lookahead.in_own_transport", default=False)
 """True while the script's own transport sends a request, also in the tasks that it starts. A replay skips all that."""
 
 
+class Handover:
+    """When the script made a request, and when it had the answer's first part or stopped waiting for that."""
+
+    __slots__ = "asked", "had"
+
+    def __init__(self) -> None:
+        self.asked, self.had = monotonic(), float("inf")
+
+    def end(self) -> None:
+        self.had = min(self.had, monotonic())
+
+
 class Line:
     """By this a task hangs up on an exchange that another thread is still waiting in, or has yet to begin."""
 
     def __init__(self) -> None:
         self.is_given_up = False
+        self.handover = Handover()
         self.task: object = None  # That of asyncio.
         self.key = ""  # Of its step, once it has one.
         self.on_give_up: Callable[[], None] | None = None  # Set by the exchange.

@@ -2,6 +2,9 @@
 
 Each exchange has a thread of its own, so there is no pool to limit how many overlap. It is a raw thread, which the
 script does not see in `threading` and which does not hold up its exit.
+
+Threads that run at once pass the interpreter to and fro at every system call, which costs far more than their work. So
+in a crowd, the loop makes way for each new thread until that first sleeps.
 """
 
 from __future__ import annotations
@@ -14,6 +17,7 @@ import contextvars
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -22,12 +26,13 @@ from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
 from lookahead.core.tasks import current_task
 from lookahead.process import late_threads, origin
-from lookahead.process.threads import without_signals
+from lookahead.process.threads import CROWD, lock_to_wait_on, made_way, starting, step_aside, without_signals
 from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
 _Ask = tuple[str, Callable[[Any], None]]  # A step for the thread to take, and where its outcome goes.
 _BEGIN, _READ = "begin", "read"
+_LONGEST_WAY = 0.05  # Seconds, in case the thread sleeps without saying so.
 _CANCELLED_IN, _LONGEST_ROUND = (
     10,
     10.0,
@@ -56,18 +61,20 @@ class _Loop:
         self.running: concurrent.futures.Future[Any] | None = None  # A step of the script's own transport.
         self.event: Callable[[], Any]
         self.call_soon: Callable[..., Any]
+        self.call_next: Callable[..., Any]  # The same, on the loop's own thread.
         self.run: Callable[[Callable[[], Any]], Any]
         if loop := asyncio._get_running_loop():
-            self.event, self.call_soon = asyncio.Event, loop.call_soon_threadsafe
+            self.event, self.call_soon, self.call_next = asyncio.Event, loop.call_soon_threadsafe, loop.call_soon
             self.run = lambda function: self._run_on(loop, function())
         else:
             trio = sys.modules["trio"]
             token = trio.lowlevel.current_trio_token()
-            self.event, self.call_soon = trio.Event, token.run_sync_soon
+            self.event, self.call_soon, self.call_next = trio.Event, token.run_sync_soon, token.run_sync_soon
             self.run = lambda function: trio.from_thread.run(function, trio_token=token)
 
     def await_rounds(self) -> None:
         rounds: SimpleQueue[None] = SimpleQueue()
+        step_aside()
         with contextlib.suppress(RuntimeError, Empty):  # The loop has ended, or is busy.
             for _ in range(_CANCELLED_IN):
                 self.call_soon(rounds.put, None)
@@ -106,10 +113,9 @@ class AsyncAnswer:
         self.line.await_loop, self.line.task = loop.await_rounds, current_task()
         self._errand = Errand()
         self._asks: SimpleQueue[_Ask | None] = SimpleQueue()
-        arguments = self._asks, lambda: Answer(request, lambda: _blocking(loop, send()), upload, wait=False)
+        begin = partial(Answer, request, lambda: _blocking(loop, send()), upload, wait=False)
         (context := contextvars.copy_context()).run(transport.line.set, self.line)
-        with late_threads.allowed(), without_signals():
-            _thread.start_new_thread(context.run, (_serve, self._errand.take_over, *arguments))
+        self._start: Callable[..., None] | None = partial(_start, context, self._errand.take_over, self._asks, begin)
 
     async def is_direct(self) -> bool:
         """Whether the script's own transport is to send the request. It does so once `head` is awaited."""
@@ -123,7 +129,9 @@ class AsyncAnswer:
 
     async def read(self) -> bytes:
         while not self.ready:
-            if self._is_whole and self._is_closed:
+            if self._is_whole:
+                if not self._is_closed:
+                    await self._end()
                 return b""
             if (batch := await self._next()) is None:
                 return b""
@@ -144,6 +152,14 @@ class AsyncAnswer:
 
     __del__ = close
 
+    async def _end(self) -> None:
+        """The thread has ended with the whole answer, but the record has a wait here."""
+        try:
+            await self._errand.go_on()
+        except BaseException:
+            self.close()
+            raise
+
     async def _next(self, step: str = _READ) -> Any:
         if self._is_closed:
             raise Failed(CLOSED)
@@ -158,7 +174,11 @@ class AsyncAnswer:
         self.line.callers = [] if self._has_head else origin.callers()
         self._asks.put((step, deliver))
         try:
-            self._deliver = deliver
+            self._deliver, start, self._start = deliver, self._start, None
+            if start and _thread._count() >= CROWD:
+                loop.call_next(_make_way, start, deliver)  # By then, the task is seen to be waiting.
+            elif start:
+                start()
             await ready.wait()
             self._deliver = None
             await self._errand.go_on()
@@ -169,7 +189,26 @@ class AsyncAnswer:
             raise
         finally:
             self.line.callers = []  # Their variables may hold this answer.
+            self.line.handover.end()
         return outcome[0]
+
+
+def _start(context: contextvars.Context, *arguments: Any, way: Any = None) -> None:
+    context.run(made_way.set, way)
+    with late_threads.allowed(), without_signals():
+        _thread.start_new_thread(context.run, (partial(_serve, *arguments),))
+
+
+def _make_way(start: Callable[..., None], deliver: Callable[[Any], None]) -> None:
+    (way := lock_to_wait_on()).acquire()
+    starting.add(way)
+    try:
+        start(way=way)
+    except RuntimeError as error:  # The system has no more threads.
+        starting.discard(way)
+        deliver(error)
+    else:
+        way.acquire(timeout=_LONGEST_WAY)
 
 
 def _serve(take_over: Callable[[], None], asks: SimpleQueue[_Ask | None], begin: Callable[[], Answer]) -> None:
@@ -186,12 +225,16 @@ def _serve(take_over: Callable[[], None], asks: SimpleQueue[_Ask | None], begin:
                 answer.wait_for_head()
                 batches = answer.batches()
                 deliver((answer.head, next(batches), answer.is_whole))
+                if answer.is_whole:
+                    break
             else:
                 deliver(next(batches, None))
         except BaseException as error:
             deliver(error)
+        step_aside()
     if answer:
         answer.close()
+    step_aside()
 
 
 def _blocking(loop: _Loop, pieces: AsyncPieces) -> Pieces:
@@ -201,6 +244,7 @@ def _blocking(loop: _Loop, pieces: AsyncPieces) -> Pieces:
     async def close() -> None:
         await pieces.aclose()
 
+    step_aside()
     try:
         while (piece := loop.run(advance)) is not None:
             yield piece

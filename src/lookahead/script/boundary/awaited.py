@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 _WAITS_FOR_STRANDS = "threading", "asyncio.", "uvloop", "lookahead.script.threads."
 _WAITS_FOR_NO_STRAND = "asyncio.subprocess", "asyncio.base_subprocess", "asyncio.streams", "asyncio.threads"
+_WAITS_FOR_OWN_REQUEST = "AsyncAnswer.head", "ClientResponse.start"  # The second is aiohttp's.
 _BUILT_ON_CONDITIONS = "threading", "queue", "multiprocessing.pool"
 _SETTERS = "Timer", "call_at", "call_later", "alarm", "setitimer"
 SOURCE = "_lookahead_source"  # On a future that only passes another's result on: a weak reference to that one.
@@ -122,7 +123,7 @@ def _next_behind(future: Any) -> list[Any] | None:
         return None
     coroutine = future.get_coro()
     while frame := getattr(coroutine, "cr_frame", None):
-        if _module(frame) in _WAITS_FOR_NO_STRAND:
+        if _module(frame) in _WAITS_FOR_NO_STRAND or frame.f_code.co_qualname in _WAITS_FOR_OWN_REQUEST:
             return []
         if _module(frame) == "asyncio.tasks":
             if frame.f_code.co_name == "sleep":

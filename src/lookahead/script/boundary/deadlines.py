@@ -10,6 +10,7 @@ from __future__ import annotations
 import sys
 from time import monotonic
 
+from lookahead.core.messages import LEAST_DELAY
 from lookahead.core.parking import DEADLINE
 from lookahead.process import origin
 from lookahead.script.boundary import slot_waits, stalls, transfers
@@ -42,6 +43,7 @@ class Deadlines:
         self.are_any = False  # One has been compared with a reading.
         self.is_at_stake = False  # The last such was set before a wait, so even a busy loop's readings are heard.
         self.answered_at = -float("inf")  # When a wait for the gateway last ended.
+        self._began = monotonic()  # This attempt.
         self._first: float | None = None
         self._harmless: set[tuple[origin.Place, ...]] = set()
         self._latest: dict[tuple[origin.Place, ...], float] = {}  # When a clock was last read at each place.
@@ -83,6 +85,22 @@ class Deadlines:
         stalled = self._ask(seconds, calls)
         if (lost := stalled + slot_waits.lost(calls, now)) >= _LEAST:
             self._steps.park(_CUT_SHORT.format(lost), origin.line(), DEADLINE)
+
+    def lost_to_library(self, seconds: float) -> float:
+        """Return how many of the last `seconds` this strand has lost to the runtime. It is the same on replay."""
+
+        def lost() -> float:
+            gateway, since, name = self._gateway, monotonic() - seconds, self._steps.strands.current().name
+            calls = gateway.link.slot_waits.covered(name, since)
+            calls = [call for call in calls if call.makers[-1] == name or call.maker_began >= since - _SKEW]
+            stalled = self._ask(seconds, calls) if calls or stalls.is_in_doubt(gateway, seconds) else 0.0
+            moved = 0.0 if gateway.is_local else max(0.0, self._began - since)
+            waited = slot_waits.lost([slot_waits.with_lateness(call, since + stalled) for call in calls], since)
+            return min(seconds, max(stalled, moved) + transfers.seconds_since(since) + waited)
+
+        if seconds < LEAST_DELAY or self._steps.detached or stalls.is_amid_message(sys._getframe()):
+            return 0.0
+        return self._steps.readings.recorded("lost time", lost)
 
     def may_be_any(self) -> bool:
         """Tell whether the script may have compared any of its readings, if only to keep a pace."""

@@ -6,8 +6,10 @@ from collections import deque
 from itertools import count
 from typing import TYPE_CHECKING, Any
 
-from lookahead.core.messages import CALM, Call, Leave, Need, Part
+from lookahead.core import breaks
+from lookahead.core.messages import CALM, LEAST_DELAY, Call, Leave, Need, Part
 from lookahead.record import facts
+from lookahead.script.boundary import slot_waits, stalls
 
 if TYPE_CHECKING:
     from lookahead.script.link import Link
@@ -18,12 +20,14 @@ _numbers = count()
 _noted = 0.0
 
 
-def of(steps: Steps, link: Link, keys: list[str], pooled: float, ahead: list[str]) -> float:
+def of(gateway: stalls.Gateway, keys: list[str], pooled: float, ahead: list[str]) -> float:
     """For a request that has made these exchanges, and waited `pooled` seconds for a connection behind those."""
     global _noted
+    steps, link = gateway.steps, gateway.link
     if steps.detached:
         return 0.0
     seconds = _ask(steps, link, "|".join([" ".join(keys), f"{pooled:f}", " ".join(ahead)]))
+    seconds += _lateness(gateway, keys) + min(max(0.0, pooled - seconds), _lateness(gateway, ahead))
     if seconds > _noted:
         _noted = seconds * _MARGIN
         steps.facts.note(facts.LONGEST_DELAY, _noted)
@@ -33,13 +37,22 @@ def of(steps: Steps, link: Link, keys: list[str], pooled: float, ahead: list[str
     return seconds
 
 
+def _lateness(gateway: stalls.Gateway, keys: list[str]) -> float:
+    """Return the seconds that these exchanges have spent on their ways to the gateway and back."""
+    if not (calls := [*filter(None, map(gateway.link.slot_waits.by_key.get, keys))]):
+        return 0.0
+    stalls.Question(gateway, 0.0, calls).wait()
+    late = (slot_waits.with_lateness(call, breaks.ended_at).waited() - call.waited() for call in calls)
+    return sum(seconds for seconds in late if seconds > LEAST_DELAY)
+
+
 def _ask(steps: Steps, link: Link, question: str) -> float:
     """A gateway of an earlier release takes it for a question about stalls, and grants it."""
     key, inbox = f"{CALM}0.delay{next(_numbers)}", deque[Any]()
     link.inboxes[key] = inbox
     try:
         link.send(Need(key, Call(question, None, ""), None))
-        link.wait(lambda: inbox or steps.detached)
+        link.wait(lambda: inbox or steps.detached, topic=key)
     finally:
         del link.inboxes[key]
         link.awaited.discard(key)

@@ -18,6 +18,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+    from lookahead.record.spool import Spool
     from lookahead.script.calls.tools import Tools
     from lookahead.script.heir import Heir
     from lookahead.script.liaison import Liaison
@@ -28,13 +29,20 @@ _ENDS_A_REST = 0.1
 
 
 class Alone:
-    def __init__(self, liaison: Liaison, tools: Tools, heir: Heir | None, fetched: dict[str, Part]) -> None:
+    def __init__(
+        self, liaison: Liaison, tools: Tools, heir: Heir | None, fetched: dict[str, Part], spool: Spool | None
+    ) -> None:
         self.is_allowed = liaison.home.is_local and not liaison.steps.is_resumed
-        self.fetched = fetched  # By earlier attempts.
+        self._fetched, self._spool = fetched, spool
         self._liaison, self._tools, self._heir = liaison, tools, heir
         self._sender: Sender | None = None
         self._has_told = self.has_rested = False
         self._rests_until = 0.0
+
+    def take_fetched(self, key: str) -> Part | None:
+        """Return the answer that an earlier attempt fetched under this key, and forget it."""
+        part = self._fetched.pop(key, None)
+        return self._spool.whole(part) if part and self._spool else part
 
     def rest(self, seconds: float) -> None:
         """The agent has given up its snapshot. For so long, only a slow call is worth another."""

@@ -179,6 +179,7 @@ class Response:
         self._line = line if (line := transport.line.get()) and not line.on_give_up else None
         if self._line:
             self._line.on_give_up = self._give_up
+        self._handover = self._line.handover if self._line else transport.Handover()
         try:
             if self._line and self._line.is_given_up:
                 self._give_up()
@@ -187,6 +188,8 @@ class Response:
             self._close()
         finally:
             self._reader = None
+            if not self._line:
+                self._handover.end()
         parts.waits.left_call()
 
     def _begin(self, call: Call, direct: Callable[[], Exchange]) -> None:
@@ -194,7 +197,7 @@ class Response:
         part = parts.heir and parts.heir.response_to(self._visit)
         if part and step.write:
             self._end_unsent()
-        part = part or parts.alone.fetched.pop(step.key, None) or self._settled()
+        part = part or parts.alone.take_fetched(step.key) or self._settled()
         self._hold_as_recorded()
         if part:
             self._inbox.append(part)
@@ -359,6 +362,7 @@ class Response:
             if not self._is_needed:
                 self._end_unsent()
             self._leave()
+            parts.link.wake(self._step.key)
 
     def _hang_up_on_record(self) -> Any:
         """Return after how many parts and seconds the script hung up in an earlier attempt, or None."""
@@ -380,7 +384,7 @@ class Response:
         """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
         parts, deadline = self._parts, held_until(monotonic(), seconds, self._line.deadline if self._line else 0)
         while not self._is_given_up and (monotonic() < deadline or self._steps.order.awaits_timer()):
-            parts.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS)
+            parts.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS, self._step.key)
         if self._line and not self._is_given_up:
             self._line.await_loop()
         if self._is_given_up:
@@ -466,7 +470,7 @@ class Response:
                     if not need.effect:
                         parts.liaison.unread.add(self._step.number)
                     with self._going_first(call.quota):
-                        parts.liaison.ask(need)
+                        parts.liaison.ask(need, self._handover)
             with idle_slots.wanted(call.quota):
                 self._wait(may_fork=not need.effect)
         except InLane:
@@ -519,7 +523,7 @@ class Response:
         parts.link.inboxes[key] = self._inbox
         try:
             parts.link.send(Pull(key))
-            parts.link.wait(self._is_ready)
+            parts.link.wait(self._is_ready, topic=key)
         finally:
             del parts.link.inboxes[key]
         if self._is_given_up:
@@ -541,10 +545,11 @@ class Response:
                 self._fetch.pass_on(self._is_ready)
             elif self._taken and self._timeout is not None and not self._direct:
                 is_shortened = self._timeout < (self._request.read_timeout or float("inf"))
-                parts.liaison.wait(self._is_ready, key, monotonic() + self._timeout + _LONGEST_BATCH * is_shortened)
+                deadline = monotonic() + self._timeout + _LONGEST_BATCH * is_shortened
+                parts.liaison.wait(self._is_ready, key, deadline, topic=key)
                 if not self._is_ready():
                     parts.link.send(Overdue(key, self._taken, is_shortened))
-            parts.liaison.wait(self._is_ready, key)
+            parts.liaison.wait(self._is_ready, key, topic=key)
         if self._is_given_up:
             raise _GivenUp
         return self._inbox[0]
@@ -555,7 +560,7 @@ class Response:
         if self._fetch:
             self._fetch.await_part(lambda: self._is_ready() or parts.link.lanes)
         else:
-            parts.liaison.wait(lambda: self._is_ready() or parts.link.lanes, key)
+            parts.liaison.wait(lambda: self._is_ready() or parts.link.lanes, key, topic=key)
         if not self._is_ready() and parts.liaison.fork_lanes(key):
             raise InLane
 

@@ -6,6 +6,8 @@ script that keeps more calls going than it has slots, for a set time.
 
 One of the calls may itself be stuck at its server, with the very slot that the others want. So a
 timer goes off all the same once a call that it covers has been at its server for as long as plain Python would allow.
+
+A timer also leaves out the runtime's own lateness: a request's way to its gateway, and the answer's way back.
 """
 
 from __future__ import annotations
@@ -15,7 +17,7 @@ from itertools import count
 from math import inf
 from time import monotonic
 
-from lookahead.core.messages import LEAST_DELAY
+from lookahead.core.messages import LEAST_DELAY, SERVED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -23,6 +25,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from lookahead.script.threads.strands import Strand
+    from lookahead.transport import Handover
 
 _MOST_ENDED = 1024  # Calls that are remembered for one strand. All strands are swept after so many more.
 _SHORTEST_MOVE = 0.25  # Seconds. A gateway always hears of a call a little late.
@@ -32,7 +35,7 @@ _MEMORY = 600.0  # Seconds for which a strand with no call under way is remember
 class Times:
     """When one call was needed, left for its server, and ended."""
 
-    __slots__ = "asked", "born", "closed", "ended", "held", "key", "left", "made", "maker_began", "makers", "needed"
+    __slots__ = "answered asked born closed ended handover heard held key left made maker_began makers needed".split()
 
     def __init__(self, key: str, strand: Strand) -> None:
         """Only the gateway knows when a call with a `key` has left. For any other, the script sets the times."""
@@ -42,6 +45,8 @@ class Times:
         self.closed = inf  # When the script had its end, or hung up. The gateway's times may come later.
         self.makers, self.made, self.maker_began = (*strand.lineage, strand.name), strand.made, strand.began
         self.born = strand.born
+        self.handover: Handover | None = None  # Only a request has one.
+        self.heard = self.answered = inf  # When the gateway had the request, and its server's whole answer.
         self.held: dict[int, float] = {}  # By strand: for how long this has held its timers that have gone off.
 
     @property
@@ -56,7 +61,7 @@ class SlotWaits:
     def __init__(self, open_keys: Container[str]) -> None:
         self._open_keys, self._count = open_keys, count(1)
         self._by_strand: dict[int, list[Times]] = {}
-        self._unclosed: dict[str, Times] = {}
+        self.by_key: dict[str, Times] = {}  # The open calls, and the latest of the others.
         self.last_began = -inf
 
     def begin(self, strand: Strand, key: str = "") -> Times:
@@ -65,14 +70,14 @@ class SlotWaits:
         times = Times(key, strand)
         self.last_began = times.needed
         if key:
-            self._unclosed[key] = times
+            self.by_key[key] = times
         for name in {0, strand.name, *strand.lineage}:
             self._by_strand.setdefault(name, []).append(times)
         return times
 
     def close(self, key: str) -> None:
-        if times := self._unclosed.pop(key, None):
-            times.closed = monotonic()
+        if times := self.by_key.get(key):
+            times.closed = min(times.closed, monotonic())
 
     def covered(self, name: int, since: float) -> list[Times]:
         """Return the calls of this strand and its offspring that may have been under way since that time."""
@@ -83,9 +88,9 @@ class SlotWaits:
         return [call for call in calls if call.ended >= since]
 
     def _sweep(self) -> None:
-        for key in self._unclosed.copy():
+        for key in list(self.by_key)[:-_MOST_ENDED]:
             if key not in self._open_keys:
-                self._unclosed.pop(key, None)
+                self.by_key.pop(key, None)
         for name, calls in self._by_strand.copy().items():
             if not self.covered(name, monotonic() - _MEMORY):
                 self._by_strand.pop(name, None)
@@ -123,6 +128,10 @@ def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times
     for call in calls:
         call.left = min(call.left, now) if call.key else call.left  # Another gateway may have sent it since.
     for key, *ages in map(bytes.split, answer):
+        if key.startswith(SERVED):
+            if served := by_key.get(key.removeprefix(SERVED)):
+                served.heard, served.answered = (now - float(age) for age in ages)
+            continue
         if key not in by_key:
             others.append(by_key.setdefault(key, Times(key.decode(), strand)))
         call = by_key[key]
@@ -139,6 +148,19 @@ def from_when_asked(call: Times) -> Times:
 
     (whole := copy(call)).needed = call.asked
     return whole
+
+
+def with_lateness(call: Times, since: float = -inf) -> Times:
+    """Return the same call, with its ways to the gateway and back as part of its wait. Before `since`, none counts."""
+    if not call.handover or call.heard == inf:
+        return call
+    from copy import copy
+
+    late, had = copy(call), min(call.handover.had, monotonic())
+    late.needed = min(call.needed, max(call.handover.asked, min(since, call.heard)))
+    late.left = max(call.left, call.heard) + max(0.0, had - max(call.answered, call.heard, since))
+    late.ended = max(call.ended, call.handover.had)
+    return late
 
 
 def lag(calls: list[Times], setter: Strand) -> float:

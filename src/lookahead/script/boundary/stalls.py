@@ -12,6 +12,7 @@ import _signal
 import sys
 from collections import deque
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import count
 from time import monotonic
 
@@ -20,7 +21,7 @@ from lookahead.core.identity import OF_PROCESS
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, LEAST_DELAY, Call, Leave, Need, Part
 from lookahead.process import origin
-from lookahead.process.threads import Local, allocate_lock, are_green, get_ident
+from lookahead.process.threads import Local, allocate_lock, are_green, get_ident, starting
 from lookahead.script.boundary import awaited, slot_waits, transfers
 from lookahead.script.ordering.writes import has_children
 from lookahead.script.patches import wrap
@@ -48,6 +49,7 @@ _LOOPS_PATIENCE = 1.0
 _SAME_MOMENT = 0.25
 _TRUSTED_SECONDS = 0.5  # For so long an answer holds for other timers too, so a loop of short waits seldom asks.
 _SHORTEST_STALL = 1.0
+_MOST_TRACED = 64  # With more late calls than this, any wait is taken to hang on one of them.
 _NEVER = float("inf")
 _numbers = count()
 _get_handler, _set_handler, _raise_signal = _signal.getsignal, _signal.signal, _signal.raise_signal  # Not replaced yet.
@@ -106,7 +108,7 @@ class Question:
     def wait(self, until: float | None = None) -> float:
         """Wait for the answer, and close it."""
         try:
-            self._gateway.link.wait(self.is_answered, until)
+            self._gateway.link.wait(self.is_answered, until, self._key)
         finally:
             owed = self.close()
         return owed
@@ -159,8 +161,11 @@ class Timer:
         self._calls = self._awaited = gateway.link.slot_waits.covered(setter.name, since) if setter else []
         if self._subject is not None and (all_calls := gateway.link.slot_waits.covered(0, since)):
             self._calls = self._calls if self._is_period([]) else all_calls
+        strands = [strand for job in jobs or () if (strand := steps.strands.of(job))]
+        if setter and (others := [one for one in strands if one.is_task and setter.name not in one.lineage]):
+            theirs = (call for one in others for call in gateway.link.slot_waits.covered(one.name, since))
+            self._calls = self._awaited = [*{*self._calls, *theirs}]
         if setter and self._calls and jobs is not None:
-            strands = [strand for job in jobs if (strand := steps.strands.of(job))]
             self._jobs, self._timed = jobs, slot_waits.timed_by(self._calls, setter, since, strands)
             if len(strands) == 1 and not strands[0].is_task:
                 self._awaited = gateway.link.slot_waits.covered(strands[0].name, since)
@@ -191,11 +196,15 @@ class Timer:
         # A break starts it again, and a new gateway knows only of the waits since.
         since = max(self._since, breaks.ended_at) if self.through_stalls else self._since
         is_unbroken = self._is_whole and since == self._since
+        has_queued = any(call.waited() > LEAST_DELAY for call in calls)
+        with_lateness = partial(slot_waits.with_lateness, since=breaks.ended_at)
+        calls, deciding = [*map(with_lateness, calls)], [*map(with_lateness, deciding)]
         lag = slot_waits.lag(calls, self._setter) if self._setter and is_unbroken else 0.0
         if not self.through_stalls:
             calls, deciding = ([*map(slot_waits.from_when_asked, each)] for each in (calls, deciding))
         queued = slot_waits.time_owed(self._seconds, since, calls + workers, workers or deciding, lag)
-        owed = max(self._owed, stalled, queued if queued and self._is_held_by(calls, bool(workers)) else 0.0)
+        is_held = queued and self._is_held_by(calls, bool(workers), has_queued)
+        owed = max(self._owed, stalled, queued if is_held else 0.0)
         if not owed:
             _went_off_at = monotonic()
             if self._setter and self._is_whole:
@@ -212,16 +221,17 @@ class Timer:
 
             return bool(self._where and periods.is_period(self._where, [at for call in late for at in call.born]))
 
-    def _is_held_by(self, calls: list[slot_waits.Times], has_late_workers: bool) -> bool:
+    def _is_held_by(self, calls: list[slot_waits.Times], has_late_workers: bool, has_queued: bool) -> bool:
         """Tell whether it is a deadline for something that the waits of these calls may have made late."""
         assert self._setter
         setter, late = self._setter, [call for call in calls if call.waited() > LEAST_DELAY]
         if any(call.makers[-1] == setter.name and call.needed >= self._since - LEAST_DELAY for call in late):
             return True
         if self._is_period(late):
-            self._gateway.on_period()
+            if has_queued or has_late_workers:
+                self._gateway.on_period()
             return False
-        if has_late_workers or self._subject is None:
+        if has_late_workers or self._subject is None or len(late) > _MOST_TRACED:
             return True
         with self._gateway.steps.quiet:
             from lookahead.script.boundary import wakers
@@ -279,6 +289,9 @@ def go_off(
     if is_off():
         return
     since = since or monotonic() - seconds
+    if starting and not gateway.steps.detached:  # A request that it covers may not be on the books yet.
+        loop.call_later(_POLL_SECONDS, go_off, gateway, loop, seconds, is_off, act, setter, where, since)
+        return
     task = setter.made() if setter and setter.is_task else None
     jobs, subject = awaited.by_task(task) if task else (None, None)
     timer = Timer(gateway, seconds, since, setter, jobs, where, subject)

@@ -14,10 +14,11 @@ from lookahead.process.threads import allocate_lock, are_green, get_ident, pause
 from lookahead.record import values
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
+from lookahead.script.threads.baton import SELDOM, Bell
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterator
 
     from lookahead.script.boundary.slot_waits import Times
     from lookahead.script.calls.tools import Habits
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
 
 # Seconds for which a generator may be left alone: in all while a call waits, and otherwise at a stretch.
 _PATIENCE, _LONGEST_REST = 2.0, 10.0
-_LOOK = 0.05
+_LOOK, _POLL = 0.05, 0.001
 _BLOCKING = {"Condition.wait", "Lock.acquire", "RLock.acquire", "Body._await_grant", "Slot.wait", "Response._ask"}
 
 
@@ -69,7 +70,12 @@ class Slot:
     def send_need(self) -> None:
         """Each has its own key, since the grant of an earlier one may be on its way."""
         self.asks += 1
-        self.ask(f"{self._name}.{self.asks}")
+        self._liaison.link.listen(key := f"{self._name}.{self.asks}", self._wake)
+        self.ask(key)
+        self._wake()
+
+    def _wake(self) -> None:
+        self._liaison.link.wake(self)
 
     def step_back(self) -> None:
         """It does so only once with a slot that is granted, or a loop of requests could keep it from beginning."""
@@ -115,6 +121,7 @@ class Slot:
             if times := self._times:
                 times.left = monotonic()
             line.stop_waiting(self)
+        self._wake()
 
     def is_granted(self) -> bool:
         if not self._name:
@@ -135,7 +142,22 @@ class Slot:
 
     def wait(self, closed_key: str | None) -> None:
         with idle_slots.wanted(self._call.quota):
-            self._liaison.wait(self.is_granted, closed_key)
+            self._liaison.wait(self.is_granted, closed_key, topic=self if self._name else self.key)
+
+    def await_grant(self) -> Iterator[Bell]:
+        """For a task. Nobody else may be reading the link, so those at the front of the line share that out."""
+        link, bell = self._liaison.link, Bell()
+        topic = self if self._name else self.key
+        while True:
+            link.listen(topic, bell.ring)
+            try:
+                if self.is_granted():
+                    return
+                bell.seconds = _POLL * max(1, lines[self._call.quota].asking) if self.key else SELDOM
+                yield bell
+            finally:
+                link.forget(topic, bell.ring)
+            link.poll()
 
     def release(self, error: str = "", for_request: bool = False) -> None:
         """A tool's requests count against a rate, and its slot only if it has sent something before them."""
@@ -147,7 +169,8 @@ class Slot:
         with (line := lines[self._call.quota]).lock:
             self._hand_back(error, unused)
             line.holders.pop(self, None)
-            return line.stop_waiting(self)
+            line.stop_waiting(self)
+        return self._wake()
 
     def _end_times(self) -> None:
         times, self._times = self._times, None
@@ -158,6 +181,7 @@ class Slot:
         key, self.key = self.key, None
         if key and self._liaison.link.inboxes.pop(key, None) is not None:
             self._liaison.link.send(Leave(key, error, unused))
+            self._liaison.link.wake(key)
 
     def rest(self) -> None:
         """Its generator has yielded. What that has started goes on, so it keeps the slot."""

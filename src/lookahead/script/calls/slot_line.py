@@ -61,6 +61,11 @@ class Line:
     def has(self, slot: Slot) -> bool:
         return slot in self._tasks or slot in self._others
 
+    @property
+    def asking(self) -> int:
+        """How many are at the front, and so have asked the gateway."""
+        return len(self._others) + min(len(self._tasks), _MOST_ASKING)
+
     def join(self, slot: Slot, is_task: bool) -> None:
         with self.lock, self.going_first(lambda: self.has(slot), slot.rank):
             (self._tasks if is_task and not slot.rank else self._others)[slot] = None

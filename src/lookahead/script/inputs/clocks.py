@@ -20,7 +20,7 @@ from lookahead.process import forks
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record.older import Lacks
 from lookahead.script.boundary import overdue
-from lookahead.script.inputs import calendar_functions, downtime
+from lookahead.script.inputs import calendar_functions, downtime, library_deadlines
 from lookahead.script.inputs.hooks import RUNTIME, SCRIPT, package_of
 from lookahead.script.patches import replace
 from lookahead.transport import in_own_transport
@@ -64,10 +64,10 @@ def _not_saved() -> NoReturn:
 class _Series:
     """One caller's readings of one clock, since the last call."""
 
-    __slots__ = ("count", "is_live", "keep", "kind", "package", "saved", "unsaved")
+    __slots__ = ("count", "is_live", "keep", "kind", "may_keep_deadline", "package", "saved", "unsaved")
 
-    def __init__(self, kind: str, package: str = SCRIPT) -> None:
-        self.kind, self.package = kind, package
+    def __init__(self, kind: str, package: str = SCRIPT, may_keep_deadline: bool = False) -> None:
+        self.kind, self.package, self.may_keep_deadline = kind, package, may_keep_deadline
         self.keep: Callable[[bytes], None] | None = None  # For another thread's blocks.
         self.count = 0  # Of the readings that are saved one by one.
         self.saved: list[int] = []  # What is left of the block that is being replayed, last reading first.
@@ -92,6 +92,7 @@ class _Clock:
         self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self._busy_caller: object = _NOBODY  # Whose readings go straight into the script's next block.
         self.used: list[_Series] = []
+        self._deadlines = library_deadlines.Clock(recorder)
 
     def carry_on(self) -> None:
         """Make a monotonic clock go on from where an earlier attempt's was. Call before `time` is changed."""
@@ -126,6 +127,8 @@ class _Clock:
             forks.end_if_sealed()  # The kernel lets the monotonic clock through.
         if series is self._loop and not _is_scripts(sys._getframe(depth).f_back):
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
+        if series.may_keep_deadline and self.thread is not None and not in_own_transport.get():
+            return self._deadlines.hold(sys._getframe(depth), self._read_series(series, caller))
         is_heard = self._recorder.overdue.hears_clocks and self.thread is not None
         if not (is_heard and series in (self._script, self._loop)) or self._name in _CPU_CLOCKS:
             return self._read_series(series, caller)
@@ -194,7 +197,8 @@ class _Clock:
         strands, package = self._recorder.strands, series.package
         strand, call = strands.current(), strands.scope.get().number
         is_stamp = package in (SCRIPT, "email", "logging")
-        is_scripts = package not in _SIGNERS and not in_own_transport.get() and strand.works_for_script()
+        may_sign = package in _SIGNERS and not (series.may_keep_deadline and self._steady)
+        is_scripts = not may_sign and not in_own_transport.get() and strand.works_for_script()
         if self.thread is None or not (is_stamp or is_scripts):
             return self._real() + self._offset
         if series is self._script or package == "email":
@@ -244,7 +248,8 @@ class _Clock:
             return self._loop
         if package in _WAITERS or function == "<module>":  # A runner imports some libraries in advance.
             return None
-        return _Series(f"clock.{self._name}.{package}.{function}", package)
+        may_keep_deadline = self._name not in _CPU_CLOCKS and library_deadlines.may_keep_one(frame.f_code)
+        return _Series(f"clock.{self._name}.{package}.{function}", package, may_keep_deadline)
 
 
 def _read_by_number(recorder: Recorder, real: Any, readers: dict[int, Callable[[], float]], /, *args: Any) -> Any:

@@ -120,7 +120,7 @@ class Position:
     def has_steps_left(self) -> bool:
         """Tell whether the record goes on for this thread, or has steps of other threads and tasks left."""
         earlier = self.root.earlier
-        return self.is_replaying() or bool(earlier and any(list(earlier.loose.values())))
+        return self.is_replaying() or bool(earlier and earlier.loose)
 
     def expects_steps(self) -> bool:
         """Tell whether recorded steps are still awaited. Other threads may never make theirs once the run is live."""

@@ -27,6 +27,7 @@ class Turns:
 
     def __init__(self, earlier: Earlier) -> None:
         self._earlier = earlier
+        earlier.loose = {name: steps for name, steps in earlier.loose.items() if steps}  # `take` keeps it so.
         self._makers = {name: {inner.step.strand for inner in steps} for name, steps in earlier.loose.items()}
         self._is_reshuffled = False  # The script shares out its work in a way that strands do not follow.
         self._may_have_effects = True
@@ -44,6 +45,8 @@ class Turns:
             if found.step.strand != strand and len(self._makers[name]) > 1:
                 raise Diverged(found.step, step._replace(shown=f"{step.shown}, from another thread than any before"))
             self._earlier.loose[name].remove(found)
+            if not steps:
+                del self._earlier.loose[name]
         elif (*name, strand) in self._earlier.disowned:
             raise Diverged(step._replace(shown="the same, from a thread of a tool that is now skipped"), step)
         return found

@@ -13,7 +13,7 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.process import proc
-from lookahead.process.threads import RLock, lock_to_wait_on
+from lookahead.process.threads import RLock, lock_to_wait_on, step_aside
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -58,6 +58,7 @@ class Bell:
             lock.acquire()
             self._wake = lock.release
             if not self._has_rung:
+                step_aside()
                 lock.acquire(True, self.seconds)
         self.blocks, self._wake, self._has_rung = True, None, False
 
@@ -72,7 +73,7 @@ class Bell:
                 callback()
 
         timer = loop.call_later(self.seconds, once)
-        self._wake = lambda: loop.call_soon_threadsafe(once)
+        self._wake = lambda: (loop.call_soon if _running_loop() is loop else loop.call_soon_threadsafe)(once)
         if self._has_rung:
             loop.call_soon(once)
 
@@ -81,7 +82,7 @@ class _Hold:
     def __init__(self, strand: Strand, thread: int, limit: float) -> None:
         self.strand, self.thread, self._limit = strand, thread, limit
         self.is_in_loop = False
-        self._began = self._since = monotonic()
+        self._began = self._since = self._looked_at = monotonic()
         self._seen: tuple[float, float] | None = None
         self._waited: float | None = None
 
@@ -91,6 +92,9 @@ class _Hold:
     def has_lapsed(self) -> bool:
         """Whether its thread is blocked, has ended or has had its time. Waiting for a core does not use that up."""
         task, now = f"self/task/{self.thread}", monotonic()
+        if now < self._looked_at + SOON / 2:  # However many are in line, they look only so often.
+            return False
+        self._looked_at = now
         state, seen = proc.status(task)[:1], proc.cpu_seconds(task)
         self._waited = seen[1] if self._waited is None else self._waited
         if state == [b"R"] and seen == self._seen:
@@ -149,7 +153,7 @@ class Baton:
                 self._line[bell] = None
                 is_watching = self._hold and self._hold.thread != bell.thread
                 place = 1 if next(iter(self._line)) is bell else len(self._line)
-                bell.seconds = min(SELDOM, (SOON if is_watching else LATER) * place)
+                bell.seconds = min(SELDOM, (SOON if is_watching else LATER) * place**2)
                 return False
             self._hold = hold = _Hold(strand, bell.thread, limit)
         if loop := _running_loop():

@@ -11,7 +11,8 @@ import _signal
 import sys
 from collections import deque
 
-from lookahead.process.origin import all_frames, is_users
+from lookahead.process.origin import is_users, main_frame
+from lookahead.process.threads import CROWD
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -22,7 +23,6 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
 
 _SUMMONS = _signal.SIGURG  # It does nothing by default, so one that comes late or is not handled is harmless.
-_LARGEST_GROUP = 16
 _WAITS = frozenset({
     ("threading", "wait"), ("threading", "join"), ("threading", "_wait_for_tstate_lock"), ("selectors", "select"),
     ("asyncio.runners", "run"),
@@ -33,7 +33,7 @@ class Summons:
     def __init__(self, steps: Steps, link: Link, serve_snapshot: Callable[[str | None, tuple[str, ...]], None]) -> None:
         self._steps, self._link, self._serve_snapshot = steps, link, serve_snapshot
         self._key: str | None = None
-        self._group: deque[str] = deque(maxlen=_LARGEST_GROUP)  # The latest calls, if they have overlapped.
+        self._group: deque[str] = deque(maxlen=CROWD)  # The latest calls, if they have overlapped.
         self.has_heard = False  # Some call has had a part of its answer since the last was counted.
         self._follows_replay = False
 
@@ -59,12 +59,13 @@ class Summons:
 
     def send(self, key: str | None) -> None:
         """On the thread that waits for the call with this key, while the agent wants a snapshot."""
-        main = self._steps.main_thread
-        with all_frames() as frames:
-            may_fork = self._may_fork(key, frames.get(main))
+        if not self._is_small_group(key):
+            return
+        with main_frame() as frame:
+            may_fork = self._may_fork(key, frame)
         if may_fork and _signal.getsignal(_SUMMONS) is self:
             self._key = key
-            _signal.pthread_kill(main, _SUMMONS)
+            _signal.pthread_kill(self._steps.main_thread, _SUMMONS)
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         key, self._key = self._key, None
@@ -73,10 +74,15 @@ class Summons:
 
     def _may_fork(self, key: str | None, frame: FrameType | None) -> bool:
         """A group that the script has started itself runs as written, since its size may be a limit."""
-        if self._steps.detached or self._follows_replay or key not in self._link.in_flight or not _is_waiting(frame):
+        return self._is_small_group(key) and _is_waiting(frame) and (self._is_alone(key) or is_in_package(frame))
+
+    def _is_small_group(self, key: str | None) -> bool:
+        if self._steps.detached or self._follows_replay or key not in self._link.in_flight:
             return False
-        is_alone = len(self._link.in_flight) == 1 and (len(self._group) == 1 or key not in self._group)
-        return is_alone or (key in self._group and len(self._group) < _LARGEST_GROUP and is_in_package(frame))
+        return self._is_alone(key) or (key in self._group and len(self._group) < CROWD)
+
+    def _is_alone(self, key: str | None) -> bool:
+        return len(self._link.in_flight) == 1 and (len(self._group) == 1 or key not in self._group)
 
 
 def is_in_package(frame: FrameType | None) -> bool:

@@ -15,7 +15,7 @@ from zlib import crc32
 from lookahead.process.origin import is_users, place, users_frame
 from lookahead.script.boundary import awaited, held_sleeps, stalls
 from lookahead.script.patches import wrap
-from lookahead.script.threads import library_timeouts, task_slots
+from lookahead.script.threads import baton, library_timeouts, task_slots
 from lookahead.transport import in_own_transport
 
 TYPE_CHECKING = False
@@ -55,6 +55,8 @@ def install_on_uvloop(steps: Steps, gateway: stalls.Gateway, waits: Waits, kind_
 def _order(steps: Steps, gateway: stalls.Gateway, waits: Waits, asyncio: Any, kind_of_loop: Any, setter: str) -> None:
     @wrap(kind_of_loop, setter)
     def _(call_at: Any, loop: Any, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
+        if getattr(callback, "__module__", "") == baton.__name__:  # The runtime's own, of which there are many.
+            return call_at(loop, when, callback, *args, context=context)
         scope, strand = steps.scope.get(), steps.strands.current()
         if setter == "call_later":
             call_at, when = partial(_after, call_at, when), loop.time() + when

@@ -1,0 +1,111 @@
+"""Scripts with many calls in flight, and the timers that the runtime's own work must not use up."""
+
+from math import inf
+from types import SimpleNamespace
+
+import pytest
+from transport.holding_server import HoldingServer
+
+from lookahead.script.boundary import slot_waits
+
+OPTIONS = "--prefetch", "GET /await/*", "--prefetch", "GET /quick/*"
+WIDE = """
+import asyncio, urllib.request
+import aiohttp, httpx
+
+url, plain, looks = os.environ["URL"], sys._current_frames, []
+sys._current_frames = lambda: looks.append(1) or plain()
+
+async def main():
+    async with aiohttp.ClientSession() as session, httpx.AsyncClient(timeout=None) as client:
+
+        async def ask(path, number):
+            if number % 2:
+                return (await client.get(f"{url}/{path}")).text
+            async with session.get(f"{url}/{path}") as reply:
+                return await reply.text()
+
+        async def job(number):
+            await ask(f"await/go{number}", number)
+            order.append(number)
+            await ask(f"quick/{number}/{len(order)}", number)  # A replay in another order would diverge here.
+
+        async def release():
+            await session.post(f"{url}/await/await/go39", data=b"")
+            for number in range(40):
+                await session.post(f"{url}/go{number}", data=b"")
+
+        order = []
+        await asyncio.gather(*map(job, range(40)), release())
+        return order
+
+print(sorted(asyncio.run(main())) == [*range(40)])
+note(len(looks))
+crash()
+"""
+
+
+def test_a_crowd_of_requests_looks_at_no_other_threads_and_is_replayed(attempts):
+    attempts.write(WIDE)
+    with HoldingServer() as server:
+        assert attempts.run(*OPTIONS, env={"URL": server.url, "CRASH": ""}).code == -9
+        sent = len(server.events)
+        assert attempts.finish(*OPTIONS, env={"URL": server.url}) == "True\n"
+    assert attempts.notes() == ["0"]
+    assert len(server.events) == sent == 121
+
+
+@pytest.mark.parametrize(
+    ("asked", "heard", "left", "answered", "had", "owed"),
+    [
+        (0, 0, 0, inf, inf, 0),
+        (0, 6, 0, inf, inf, 6),
+        (0, 0, 0, 1, inf, 9),
+        (0, 2, 5, 6, inf, 9),
+        (0, 0, 0, 1, 4, 3),
+        (0, 0, 0, -5, 4, 4),
+        (0, 0, 0, 8, 1, 0),
+    ],
+    ids=["stuck", "late to leave", "not handed over", "and a slot", "handed over late", "early", "read slowly"],
+)
+def test_what_a_timer_of_ten_seconds_is_owed_for_lateness(monkeypatch, asked, heard, left, answered, had, owed):
+    monkeypatch.setattr(slot_waits, "monotonic", lambda: 10)
+    call = SimpleNamespace(needed=heard if left else asked, left=left, ended=min(answered, 10) if had < inf else inf)
+    call.heard, call.answered, call.handover = heard, answered, SimpleNamespace(asked=asked, had=had)
+    assert slot_waits.time_owed(10, 0, [slot_waits.with_lateness(call)], []) == owed
+
+
+# The runtime holds each answer until the script's timers have run out.
+LATE = """
+import asyncio, threading
+import aiohttp, httpx
+from lookahead.script.boundary.responses import Response
+
+url, check, are_over = os.environ["URL"] + "/quick/", Response._check, threading.Event()
+Response._check = lambda *args: are_over.wait() and check(*args)
+
+async def main():
+    async with aiohttp.ClientSession() as session, httpx.AsyncClient(timeout=None) as client:
+
+        async def within():
+            async with asyncio.timeout(5):
+                return await session.get(url + "a")
+
+        async def release():
+            await asyncio.sleep(6.5)
+            are_over.set()
+
+        total = session.get(url + "b", timeout=aiohttp.ClientTimeout(total=5))
+        waits = asyncio.wait_for(session.get(url + "c"), 5), asyncio.wait_for(client.post(url), 5)
+        *replies, _ = await asyncio.gather(within(), total, *waits, release(), return_exceptions=True)
+        print(*(type(reply).__name__ for reply in replies))
+
+asyncio.run(main())
+"""
+
+
+def test_the_runtimes_own_lateness_is_left_out_of_timers(attempts):
+    attempts.write(LATE)
+    with HoldingServer() as server:
+        printed = attempts.finish(*OPTIONS, env={"URL": server.url})
+    assert printed == "ClientResponse ClientResponse ClientResponse Response\n"
