@@ -14,7 +14,7 @@ from lookahead.process.threads import allocate_lock, are_green, get_ident, pause
 from lookahead.record import values
 from lookahead.script.calls import idle_slots
 from lookahead.script.calls.slot_line import lines
-from lookahead.script.threads.baton import SELDOM, Bell
+from lookahead.script.threads.baton import Bell, seldom
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -153,7 +153,8 @@ class Slot:
             try:
                 if self.is_granted():
                     return
-                bell.seconds = _POLL * max(1, lines[self._call.quota].asking) if self.key else SELDOM
+                line = lines[self._call.quota]
+                bell.seconds = _POLL * max(1, line.asking) if self.key else seldom(line.length)
                 yield bell
             finally:
                 link.forget(topic, bell.ring)

@@ -66,6 +66,10 @@ class Line:
         """How many are at the front, and so have asked the gateway."""
         return len(self._others) + min(len(self._tasks), _MOST_ASKING)
 
+    @property
+    def length(self) -> int:
+        return len(self._others) + len(self._tasks)
+
     def join(self, slot: Slot, is_task: bool) -> None:
         with self.lock, self.going_first(lambda: self.has(slot), slot.rank):
             (self._tasks if is_task and not slot.rank else self._others)[slot] = None

@@ -13,7 +13,7 @@ from contextlib import suppress
 from time import monotonic
 
 from lookahead.process import proc
-from lookahead.process.threads import RLock, lock_to_wait_on, step_aside
+from lookahead.process.threads import CROWD, RLock, lock_to_wait_on, step_aside
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -28,6 +28,11 @@ SOON, LATER, SELDOM = 0.002, 0.05, 1.0
 _MOST_ROUNDS = 50  # Of an event loop that never runs out of work.
 _CONSUMES_IN = 0.05
 _here = _thread._local()
+
+
+def seldom(waiters: int) -> float:
+    """Return after how long one of so many waiters looks again unrung. All together, they look no more often."""
+    return SELDOM * (1 + waiters // CROWD)
 
 
 def get_native_id() -> int:
@@ -63,16 +68,15 @@ class Bell:
         self.blocks, self._wake, self._has_rung = True, None, False
 
     def call_back(self, loop: Any, callback: Callable[[], object]) -> None:
-        is_due = True
+        timers: list[Any] = []
 
         def once() -> None:
-            nonlocal is_due
-            if is_due:
-                is_due, self._wake, self._has_rung = False, None, False
-                timer.cancel()
+            if timers:
+                self._wake, self._has_rung = None, False
+                timers.pop().cancel()
                 callback()
 
-        timer = loop.call_later(self.seconds, once)
+        timers.append(loop.call_later(self.seconds, once))
         self._wake = lambda: (loop.call_soon if _running_loop() is loop else loop.call_soon_threadsafe)(once)
         if self._has_rung:
             loop.call_soon(once)
@@ -153,7 +157,7 @@ class Baton:
                 self._line[bell] = None
                 is_watching = self._hold and self._hold.thread != bell.thread
                 place = 1 if next(iter(self._line)) is bell else len(self._line)
-                bell.seconds = min(SELDOM, (SOON if is_watching else LATER) * place**2)
+                bell.seconds = min(seldom(place), (SOON if is_watching else LATER) * place**2)
                 return False
             self._hold = hold = _Hold(strand, bell.thread, limit)
         if loop := _running_loop():

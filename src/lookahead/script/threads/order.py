@@ -12,7 +12,7 @@ from time import monotonic, process_time, thread_time
 from lookahead.process import origin
 from lookahead.record.past import START
 from lookahead.record.trail import Woke
-from lookahead.script.threads.baton import LATER, SELDOM, Baton, Bell, Consumers
+from lookahead.script.threads.baton import LATER, Baton, Bell, Consumers, seldom
 from lookahead.script.threads.ticks import Ticks
 
 TYPE_CHECKING = False
@@ -281,7 +281,7 @@ class Order:
                         self._give_up(head)
                 self.baton.rest() if bell.blocks else self.baton.rest_unless_in_loop()
                 with self._journal.lock:  # One is enough to watch for a wait that does not come.
-                    bell.seconds = LATER if next(iter(self._bells)) is bell else SELDOM
+                    bell.seconds = LATER if next(iter(self._bells)) is bell else seldom(len(self._bells))
                 before = thread_time()
                 yield bell
                 self._spent_waiting += min(thread_time() - before, _CPU_OF_A_TICK) + _CPU_OF_A_TICK / 10
