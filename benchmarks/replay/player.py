@@ -1,0 +1,140 @@
+"""Plays one recorded run through a runner's real uplink, against the simulator.
+
+It waits for each answer and each commit that the script waited for, and its plans keep their places between its calls.
+"""
+
+import asyncio
+import re
+import time
+from collections import defaultdict
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+from lookahead.core.messages import Arrived, Exit, Kept, Need, Output, Plan, Trail, TrailKept
+from lookahead.core.nodes import Resting, Usage
+from lookahead.runner.habits import Habits
+from lookahead.runner.leeway import Leeway
+from lookahead.runner.uplink import Uplink
+from replay.recording import Event, is_call
+
+_ORIGIN = re.compile(r"(https?)://([^:/]+):[0-9]+")
+
+
+class _NoHabits(Habits):
+    """The recorded messages already say what the real run's habits were."""
+
+    def note_given(self, *_):
+        pass
+
+
+def with_requests(message, change):
+    """Return the message with `change` applied to each of its requests."""
+    if type(message) is Plan:
+        return message._replace(add=tuple(with_requests(guess, change) for guess in message.add))
+    request = getattr(message, "request", None)
+    return message._replace(request=change(request)) if request else message
+
+
+def with_places(message, change):
+    """Return the message with `change` applied to each of its tuples of places, as `runner.habits` means them."""
+    names = [name for name in ("safe_places", "unsafe_places") if getattr(message, name, None)]
+    return message._replace(**{name: change(getattr(message, name)) for name in names})
+
+
+def aimed_at(sim):
+    """Return a function that turns a recorded message to this simulator, which has other ports."""
+    tls = sim.stats()["tls"]
+    ports = {"http": urlsplit(sim.url).port, "https": tls["port"]}
+
+    def turn_text(text):
+        return _ORIGIN.sub(lambda found: f"{found[1]}://{found[2]}:{ports[found[1]]}", text, count=1)
+
+    def turn_request(request):
+        trust = request.trust._replace(roots=tls["certificate"]) if request.url.startswith("https") else request.trust
+        return request._replace(url=turn_text(request.url), trust=trust)
+
+    return lambda message: with_places(with_requests(message, turn_request), lambda it: tuple(map(turn_text, it)))
+
+
+def ending_of(events):
+    """Return the events of a run that ends at once, and tells its gateway what the real one had learnt."""
+    return [Event(0.0, event.message) for event in events if type(event.message) in (Usage, Exit)]
+
+
+def from_middle(events, start):
+    """Return the events from the first call after `start`, with a summary of what was said before it."""
+    first = next(n for n, it in enumerate(events) if it.at >= start and type(it.message) in (Need, Exit))
+    guesses, entries, output, places = {}, [], defaultdict(bytes), None
+    for _, message, _ in events[: first + 1]:
+        if type(message) is Trail:
+            entries += message.entries
+        elif type(message) is Output:
+            output[message.stream] += message.data
+        elif type(message) is Need:
+            guesses.pop(message.key, None)
+            places = places if message.safe_places is None else message.safe_places
+        elif type(message) is Plan:
+            guesses = {key: guess for key, guess in guesses.items() if key not in message.drop}
+            guesses |= {guess.key: guess for guess in message.add}
+            guesses |= {key: guesses[key]._replace(odds=odds) for key, odds in message.odds.items() if key in guesses}
+    at, call, answered_at = events[first]
+    summary = [Trail(0, tuple(entries), False), *(Output(stream, 0, data) for stream, data in output.items())]
+    if type(call) is Exit:
+        return [Event(at, message) for message in (*summary, call)]
+    going_on = (
+        Event(at, call._replace(safe_places=places), answered_at),
+        Event(at, Plan(tuple(guesses.values()), {}, ())),
+    )
+    return [*(Event(at, message) for message in summary), *going_on, *events[first + 1 :]]
+
+
+class Player:
+    def __init__(self, assign, send, events, counts):
+        self.uplink = Uplink(assign, send, self._hear)
+        self.uplink._habits, self.uplink._leeway = _NoHabits(), Leeway(time.monotonic() - events[0].at)
+        self._events, self._counts, self._key = events, counts, f"Bearer {assign.run}"
+        self._last_parts = {}
+        self._saved = defaultdict(asyncio.Event)  # By a call's key, or by a length of the trail.
+
+    async def play(self):
+        zero, call = time.monotonic() - self._events[0].at, None
+        for event in self._events:
+            at, message, _ = event
+            if call and (at >= call.answered_at or type(message) in (Need, Exit)):
+                await self._saved[call.message.key].wait()
+                self._counts["calls"] += 1
+                zero, call = time.monotonic() - min(at, call.answered_at), None
+            if (seconds := zero + at - time.monotonic()) > 0.001:
+                with suppress(TimeoutError):  # The answer may come sooner than it did.
+                    async with asyncio.timeout(seconds):
+                        await (self._saved[call.message.key] if call else asyncio.Event()).wait()
+            self._say(with_requests(message, self._with_own_key))
+            if is_call(message):
+                call = event
+            elif type(message) is Trail and message.awaited:
+                await self._saved[message.first + len(message.entries)].wait()
+                self._counts["trail_waits"] += 1
+
+    def _say(self, message):
+        if type(message) is Plan:
+            self.uplink.from_shadow(message)
+        elif type(message) is Resting:
+            self.uplink.tell(message)
+        else:
+            self.uplink.from_script(message)
+
+    def _with_own_key(self, request):
+        headers = ((name, self._key if name.lower() == "authorization" else value) for name, value in request.headers)
+        return request._replace(headers=tuple(headers))
+
+    def _hear(self, message):
+        if type(message) is Arrived:
+            part = message.part
+            self._counts["parts"] += 1
+            self._counts["wrong"] += bool(part.failure or (part.head and part.head.status != 200))
+            if part.last:
+                self._last_parts[part.key] = part.number
+        elif type(message) is Kept and self._last_parts.get(message.key) == message.number:
+            self._saved[message.key].set()
+        elif type(message) is TrailKept:
+            self._saved[message.length].set()
