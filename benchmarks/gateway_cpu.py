@@ -8,7 +8,7 @@ or runners. Those messages are then played at one real gateway, through a runner
 
 This one process plays all runners, at about 1 s of CPU a script, so it cannot fill the gateway. What a gateway takes
 with no runs, for its links and timers, is therefore given apart. Each run is submitted and followed by the real
-client, and all links have TLS. The first runs begin in their middles.
+client, and all links have TLS. The live runs are spread evenly over the recording.
 
 Unless `--first-runs` is given, the gateway has already heard the ends of a few runs of each program.
 """
@@ -16,7 +16,7 @@ Unless `--first-runs` is given, the gateway has already heard the ends of a few 
 import argparse
 import asyncio
 import gc
-import random
+import itertools
 import statistics
 import sys
 from collections import Counter
@@ -38,14 +38,14 @@ class Measured(Exception):
     """Ends every task of the load."""
 
 
-async def keep_running(crowd, runs, seed, delay):
-    """Keep one run live. Of those that are live at any moment, more are long ones."""
-    draw = random.Random(seed)
+async def keep_running(crowd, runs, share, delay):
+    """Play the runs end to end, again and again, from that share of their whole length on."""
     await asyncio.sleep(delay)
-    [run] = draw.choices(runs, [run.seconds for run in runs])
-    await crowd.run(run.program, player.from_middle(run.events, draw.random() * run.seconds))
-    while True:
-        await crowd.run(*draw.choice(runs))
+    start = share * sum(run.seconds for run in runs)
+    for run in itertools.cycle(runs):
+        if start < run.seconds:
+            await crowd.run(run.program, player.from_middle(run.events, start) if start else run.events)
+        start = max(0.0, start - run.seconds)
 
 
 async def measure(options, cluster, runs):
@@ -62,8 +62,8 @@ async def measure(options, cluster, runs):
             quiet = await asyncio.to_thread(meter.read)
             await asyncio.sleep(options.warm_up / 3)
             idle = await asyncio.to_thread(meter.read) - quiet
-            for seat in range(options.live):
-                tasks.create_task(keep_running(crowd, runs, seat, seat / options.live * options.warm_up / 3))
+            for share in (seat / options.live for seat in range(options.live)):
+                tasks.create_task(keep_running(crowd, runs, share, share * options.warm_up / 3))
             await asyncio.sleep(options.warm_up)
             before = await asyncio.to_thread(meter.read) + crowd.counts
             while crowd.counts["calls"] == before["calls"]:
@@ -117,8 +117,8 @@ def parse_options():
     group.add_argument("--live", type=int, default=50, help="runs at once")
     group.add_argument("--runners", type=int, default=1000)
     group.add_argument("--gateways", type=int, default=24, help="of which one is real")
-    group.add_argument("--warm-up", type=float, default=18, help="seconds")
-    group.add_argument("--seconds", type=float, default=45, help="that are timed")
+    group.add_argument("--warm-up", type=float, default=15, help="seconds")
+    group.add_argument("--seconds", type=float, default=35, help="that are timed")
     group.add_argument("--first-runs", action="store_true", help="the gateway knows nothing of the programs")
     group.add_argument("--printed", action="store_true", help="as if the scripts printed their streams")
     group.add_argument("--cancellable", action="store_true", help="whether the model's quota is")
