@@ -26,7 +26,7 @@ _MOST_BYTES, _MOST_WORDS, _MOST_FIELDS = 32 << 10, 64, 32
 _NEIGHBOURS, _MOST_SURE, _MOST_FORMS = 64, 8, 256
 _SEASONED = 16  # So many answers of many forms show what is usual.
 _QUICKER, _LEAST_SECONDS, _SMALLER = 3.0, 0.02, 4.0
-_FEW_VALUES = 2
+_AS_LARGE, _FEW_VALUES = 1.1, 2
 _SHORT_WORDS = 48  # An answer with more distinct words is about load, if it speaks of it.
 _WORD = re.compile(rb"[0-9a-z\x80-\xff]+")
 _NUMBER = re.compile(rb"[a-z]*[0-9]|[a-f]{8,}$")
@@ -80,6 +80,13 @@ def _fields(document: object, path: str = "$", depth: int = 2) -> Iterator[str]:
     elif isinstance(document, dict) and depth:
         for name, value in document.items():
             yield from _fields(value, f"{path}.{name}", depth - 1)
+
+
+def _are_alike(one: Answer, other: Answer) -> bool:
+    """Tell whether two answers have one form, or are as large and differ only in that one has more words."""
+    is_as_large = max(one.size, other.size) <= _AS_LARGE * min(one.size, other.size)
+    is_nested = one.words < other.words or other.words < one.words
+    return one.form == other.form or (is_as_large and is_nested and one.outline == other.outline)
 
 
 class Trust(Enum):
@@ -167,11 +174,13 @@ class Likeness:
             return Trust.SURE if self._is_true[answer.form] else Trust.REFUTED
         if self._speaks_of_load(answer):
             return Trust.DOUBTED
-        others = [it for it in self._recent if it.form != answer.form and not self._is_set_aside(it)]
+        others = [it for it in self._recent if not (_are_alike(it, answer) or self._is_set_aside(it))]
         if not (self._sure or others):
             return Trust.UNKNOWN
         # With no answer that came alone, the one that took the most work stands in.
         models = self._sure or [max([*others, answer], key=lambda it: it.seconds)]
+        if any(_are_alike(it, answer) for it in self._sure) and not self._is_odd(answer, models):
+            return Trust.LIKELY
         if self._is_odd(answer, models) or self._lacks_words(answer, models, others) or self._is_repeated(answer):
             return Trust.DOUBTED
         if len(others) < 2:  # One other answer does not show whether they all differ.
