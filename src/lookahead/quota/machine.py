@@ -273,6 +273,11 @@ class Quota(Generic[H]):
         self._guessing.pop(holder, None)
         claim.state = State.DRAINING
 
+    def lose_sight(self, holder: H) -> None:
+        """Abandon a call whose end may never be seen. The time for which it keeps its slot is then not a call's."""
+        self.abandon(holder)
+        self._flying.pop(holder, None)
+
     def release(
         self,
         holder: H,
@@ -304,14 +309,14 @@ class Quota(Generic[H]):
             (self._hoping if claim.guess else self._asking).gave_back(claim.owner)
             self.teams.hold(claim.owner.team, -1, now)
             self.congestion.ended(holder, now, answered=tokens is not None)
-            took = now - self._flying.pop(holder)
+            took, was_seen = now - claim.since, self._flying.pop(holder, None) is not None
             if hung_up and self.limit.slots is not None:
                 if claim.guess:
                     rest = min(rest, max(0.0, self._longest_guess - took))
                 heapq.heappush(self._cooling, (now + COOLING + rest, claim.guess))
             else:
                 self._free(claim.guess)
-                self.longest.note(took, now)
+                self.longest.note(took * was_seen, now)
             stated = None if tokens is None else Tokens(tokens - output, output)
             self._count_for_team(claim, -1, now)
             if claim.charge and unused:
