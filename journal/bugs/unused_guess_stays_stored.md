@@ -1,5 +1,7 @@
 # An unused guess stays stored at its provider
 
+This fix has been replaced by [a ledger of stored guesses](../stored-guesses.md).
+
 - **Found by:** A model that read what the docs admit
 - **How it showed:** A script failed before a call to the Responses API that had started early. The provider refused the `DELETE`, and kept an answer that Python never asks for. A killed node had the same effect.
 - **Cause:** Such a guess was sent, and deleted if it went unused. No sender can make sure of that deletion.

@@ -1,0 +1,68 @@
+# Guesses whose answers a provider stores
+
+This replaces the fix in [unused_guess_stays_stored](bugs/unused_guess_stays_stored.md).
+
+## The problem
+
+OpenAI's Responses API stores each answer unless told not to, and the Agents SDK, pydantic-ai and DSPy use it by default. The last release started no such call early, so all three gained nothing.
+The API has no idempotency key and no route that lists answers. So an early call can be deleted only by an id that comes with its answer.
+
+Two things can go wrong, and they are not equally bad. An unused answer may stay. Or an answer that the script has used may be deleted, which breaks a follow-up, a resume or a retry. Wherever there is doubt, it stays.
+
+## Who sends the guess
+
+| Sender | A lost runner | A lost gateway | Hazard |
+|---|---|---|---|
+| The runner, as for other guesses | Leaves every answer that had not begun | Leaves none | The next gateway takes the try over while a cut-off one deletes its answer. |
+| **The gateway** | Leaves none | Leaves every answer that had not begun | None: only one gateway ever has the try. |
+
+Runners are many, run users' code and are often preemptible, so the gateway sends. It costs the gateway these requests' bytes. A script that moves to another gateway guesses its stored calls again.
+At first it did not, since the runner forgot a guess once its answer had come, and the test of a killed gateway waited for ever.
+
+Asking for a stream or for background mode would give every guess an early id. I did not build either: they change the request, and so what a provider may refuse or return.
+
+## The ledger on a cluster
+
+| Option | Verdict |
+|---|---|
+| Remove an entry before the answer is saved, as on one machine | Adds a commit to each needed call's wait. |
+| Remove it in the transaction that saves the answer | Sound, but puts more work into the store's hottest statement. |
+| Rows in the run's record | Needs an index of runs by account anyway, and is sealed away with the run. |
+| **A table that nobody waits for, checked against the record** | Chosen. |
+
+Changes gather for 0.1 s and go in one statement, so a gateway adds at most ten transactions a second, and one read a second for each account whose runs are starting. An entry proves nothing by itself.
+Its answer is deleted if its gateway marked it unwanted, or if its attempt is fenced and the run's saved result has another id or none. A deleted, restored or lost record proves nothing, since a retry may hold a copy.
+One way remained for a fenced answer to be used: the next attempt on the same gateway inherits calls. It no longer inherits one that was in the ledger and has nothing saved.
+
+Credentials are not saved, so the next request of that team with that key does the deleting. Saving them would clean up sooner after a cancelled run, and would put live keys in every backup.
+
+## Faults in the first experiment
+
+- It took the first `"id"` in an answer. One in `metadata` can name an answer that is in use. The id is now found by its place in the document.
+- It wrote a file before each send, which failed the call on a full disk, and never removed the empty ones.
+- Each run tried every old entry three times, so a provider that refuses deletions would have slowed every later run. One refusal now ends the work.
+- A 404 ended a debt, though an answer may be stored only when it ends. A young entry now outlasts a 404.
+
+## Figures
+
+Answers left of 15 unused guesses, on one machine, against a mock:
+
+| Fault | At once | After the next run with that key |
+|---|---|---|
+| The script fails | 0 | 0 |
+| Deletions are refused for a while | 15 | 0 |
+| Everything is killed, with answers in or streams begun | 15 | 0 |
+| Everything is killed, with unstreamed calls in flight | 15 | **15** |
+
+`tests/early/test_stored_guesses.py` kills a runner with unstreamed calls in flight, and a gateway with answers in and with streams begun. None is left, and the used ones stay.
+
+The drivers in `benchmarks/frameworks`, at their defaults, with 12 inputs and calls of 1 s. Each is one run on three busy cores, and equal to Python's output. No real provider was called.
+
+| Driver | Calls | Plain | Local | Cluster, from submit to result |
+|---|---|---|---|---|
+| `agents_sdk_sync` | 24 | 26.0 s | 4.5 s | 4.5 s |
+| `pydantic_ai_sync` | 24 | 27.5 s | 6.0 s | 6.2 s |
+| `dspy_predict` | 12 | 13.0 s | 2.5 s | 2.4 s |
+| `openai_responses_previous` | 24 | 25.3 s | 3.5 s | 2.8 s |
+
+No call was wasted. The cluster's time is that of a second submit, with a warm runner.
