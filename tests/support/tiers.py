@@ -5,6 +5,8 @@ and any other is in the tier of its folder. A test fails if it has no tier, or i
 """
 
 import sys
+import threading
+import traceback
 from pathlib import Path
 
 import pytest
@@ -66,5 +68,8 @@ def pytest_runtest_call(item):
 
 
 def _note_process(event, _):
-    if event in _STARTS_PROCESS:
-        _started.append(event)
+    """An import happens in whichever test comes first, and another thread may be an earlier test's. Neither counts."""
+    if event in _STARTS_PROCESS and threading.current_thread() is threading.main_thread():
+        callers = [frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe())]
+        if "_find_and_load" not in callers:
+            _started.append(event)

@@ -15,7 +15,7 @@ from lookahead.gateway.tokens import Tokens
 from lookahead.web.api import bodies, server
 from lookahead.web.api.calls import Service
 
-pytestmark = pytest.mark.quick
+pytestmark = pytest.mark.processes
 
 
 @asynccontextmanager
@@ -31,7 +31,6 @@ async def gateway(folder):
         yield client
 
 
-@pytest.mark.processes
 async def test_a_flood_is_told_to_come_back(monkeypatch, tmp_path):
     monkeypatch.setattr(api, "BURST", 0)
     async with gateway(tmp_path) as client:
