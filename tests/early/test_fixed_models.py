@@ -132,12 +132,14 @@ print(text(ask("after")))
     assert outcome.stdout == "refused\n", outcome.stderr
 
 
-def loop_with_webhook(other, is_chain=False):
+def loop_with_webhook(other, is_chain=False, start="pass"):
     return f"""
+        import requests
         last = ""
+        {start}
         for number in range(6):
             last = ask(f"q{{number}}"{" + last" * is_chain})
-            post("/hook", {{"answer": last}}, url={other.url!r})
+            requests.post("{other.url}/hook", json={{"answer": last}})
     """
 
 
@@ -157,7 +159,7 @@ def test_the_run_notes_what_the_declaration_would_have_spared(provider, other, s
         provider.answer = lambda request: {"text": f"a long answer to {request.prompt[:2]}"}
         provider.awaits = lambda: last.log
         end = f"        tool(prefetch=True, quota='model', reads=())(post)('/generate', {{}}, url={last.url!r})"
-        outcome = provider.run("        ask('first')" + loop_with_webhook(other, is_chain).rstrip(" ") + end)
+        outcome = provider.run(loop_with_webhook(other, is_chain, "ask('first')").rstrip(" ") + end)
     assert outcome.code == 0, outcome.stderr
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
     assert list(Client().list(1)[0].ending.notes["unfixed"]) == [provider.url[7:]] * (not is_chain)

@@ -221,6 +221,19 @@ def test_which_servers_may_see_the_runs_folder(monkeypatch, tmp_path, distance, 
 
 
 @pytest.mark.quick
+@pytest.mark.parametrize("distance", [disks.THIS_MACHINE, disks.FAR])
+def test_a_resume_begins_one_era_at_a_near_server_and_a_shadow_can_foresee_it(monkeypatch, distance):
+    monkeypatch.setattr(disks, "distance", lambda host: distance)
+    journal, reads = LedgerAlone(), (models_at("http://gateway.test"),)
+    seen = exposure.Exposure(journal, None)
+    seen.before_prompt("gateway.test", reads), seen.command_ended(1, []), seen.before_prompt("gateway.test", reads)
+    journal.resume(True)
+    foreseen = journal.ledger.branch().series("asked", reads)
+    exposure.Exposure(journal, None).before_prompt("gateway.test", reads)
+    assert journal.series("asked", reads) == foreseen and (".m" in foreseen) == (distance != disks.FAR)
+
+
+@pytest.mark.quick
 @pytest.mark.parametrize(("waits", "share"), [([5.0] * 100, (0.04, 0.1)), ([5.0] + [0.0] * 99, (1, 1))])
 def test_tracing_stops_unless_it_pays(monkeypatch, waits, share):
     clock = [1.0]

@@ -3,7 +3,7 @@
 import pytest
 
 from lookahead.core.identity import Ledger
-from lookahead.shadow import memory
+from lookahead.shadow import calls, memory
 from lookahead.shadow.libraries import repeats
 from lookahead.shadow.processes import jobs
 from lookahead.shadow.processes.protocol import Computed, Facts, Step
@@ -34,3 +34,17 @@ def test_an_object_that_has_every_attribute_is_no_array():
             return None
 
     assert not repeats._is_small_array(Anything()) and repeats._is_small_array(memoryview(b"a"))
+
+
+def helper(name):
+    wanted = name.lower()
+    return (lambda: wanted)()
+
+
+def test_a_helper_that_sets_its_own_cell_is_clean_work(monkeypatch):
+    monkeypatch.setattr(memory, "SLOW", -1.0)  # So any clean work is worth remembering.
+    monkeypatch.setattr(calls, "_other_costs", tuple)
+    S.begin(Ledger(), {}, None, Step(Facts.none(), 0, 0, 100, (), 0))
+    routine = calls.routine_of(helper.__code__)
+    assert calls._invoke(routine, helper, ("A",), {}) == "a"
+    assert S.facts.weights.get(routine.id) == "slow"

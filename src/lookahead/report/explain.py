@@ -121,7 +121,7 @@ def findings(
         found += _late_calls([span for span in missed if span.key], spans, notes, settings)
     lost, advice = advice_on_models(notes, times[1] - times[0] - queued)
     if advice:
-        found.append(Finding("setting", "", lost, f"model calls waited {lost:.1f} s behind side effects", advice))
+        found.append(Finding("order", "", lost, f"model calls waited {lost:.1f} s behind side effects", advice))
     if settings:
         found += _idle_settings(spans, settings)
     return _dearest_first(found)

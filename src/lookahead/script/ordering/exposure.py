@@ -136,8 +136,9 @@ class Exposure:
 
         self._hosts: dict[str, str] = {}  # Of the model servers that the script has asked, and that can change.
         has_traced = journal.ledger.trust_in_commands != UNTRIED
-        self._changes = [int(has_traced), int(has_traced), 0]  # By distance: commands whose files a server there sees.
-        self._followed: dict[str, int] = {}  # By model server: that count at its last call.
+        self._changes = [int(has_traced), int(has_traced)]  # By distance: commands whose files a server there sees.
+        # By model server: that count at its last call. The ledger itself exposes those that it knows to be near.
+        self._followed = dict.fromkeys(journal.ledger.near_servers, 1)
 
     # Folders that no server knows.
 
@@ -209,7 +210,10 @@ class Exposure:
             return
         self.allowance.model_asked()
         self._hosts[server] = host
-        changes = self._changes[disks.distance(host)] if any(self._changes) else 0
+        if self._journal.ledger.trust_in_commands == UNTRIED or (distance := disks.distance(host)) == disks.FAR:
+            return
+        self._journal.note_near(server)
+        changes = self._changes[distance]
         if self._followed.get(server, 0) < changes:
             self._followed[server] = changes
             self._journal.expose(server)
