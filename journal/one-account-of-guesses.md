@@ -29,3 +29,5 @@ would make a needed call wait for guesses.
 
 [A patch](park-at-any-failure.patch) parks. A script that searches and orders, and tries a failed order again, then parked in 3 of 3 runs at the second server. Without the patch it gave
 Python's output in all three. On a busy cluster some run nearly always has a guess at a shared server, so each such failure there would need an operator, and promise 2 says that the script gets it. The patch was left out.
+
+Both this and the page with status 200 were taken up again: see busy-pages.md and blame-on-evidence.md.

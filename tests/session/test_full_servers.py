@@ -233,3 +233,14 @@ def test_a_rare_failure_among_other_runs_guesses_reaches_the_script(failure):
     answers = iter([*[OK] * 9, failure])
     site = Uneven(prose, others=60, order=lambda _: next(answers))
     assert play(scenario, site) == getattr(failure, "status", failure)
+
+
+def test_a_lookups_early_copy_counts_as_a_hit_once_the_script_makes_it_after_a_write():
+    async def scenario(fleet):
+        (run := Crawl(fleet)).guess(range(100))
+        for item in range(60):
+            await asyncio.sleep(1)
+            await run._result(Need(f"{item}.1l.0.0", SEARCH, run._get(item)))
+
+    play(scenario, site := Site(prose))
+    assert sum(key.endswith(".0l.0.0") for key in site.log) == 100

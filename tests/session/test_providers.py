@@ -74,6 +74,21 @@ def test_stray_refusals_delay_only_their_own_calls():
     assert not errors and seconds < 6
 
 
+def test_a_lone_run_tries_whether_one_early_refusal_was_a_limit():
+    async def scenario(fleet):
+        await (script := fleet.script("batch")).session.open(fresh=True)
+        first = asyncio.create_task(script.ask((keys := script.keys(8))[0]))
+        for key in keys[1:]:  # As a shadow finds them.
+            await asyncio.sleep(0.02)
+            script.guess([key])
+        await first
+        for key in keys[1:]:
+            await script.ask(key)
+        return script.end()
+
+    assert play(scenario, Whimsical(latency=(1, 1))) < 1.6
+
+
 @pytest.mark.parametrize("gateways", [1, 2])
 def test_guesses_are_back_soon_after_an_outage(gateways):
     async def scenario(fleet):

@@ -81,7 +81,8 @@ def awaits_other_endings(flight: Flight) -> bool:
 def _awaits_evidence(flight: Flight) -> bool:
     """The streams that were beside it show whether it has failed alone, unless earlier ones have shown enough."""
     is_loud = flight.verdict is Verdict.DOUBTFUL or (flight.verdict is Verdict.REFUSED and flight.is_under_quota)
-    if not (is_loud or flight.has_odd_ending) or not flight.is_stream or flight.status >= 400:
+    is_silent = flight.has_odd_ending and flight.session.ends_streams_well.get(flight.scope, True)
+    if not (is_loud or is_silent) or not flight.is_stream or flight.status >= 400:
         return False
     patience = MOMENT if flight.evidence.is_enough(flight.crowd) else _LONGEST
     others = (it for it in flight.guesses_beside() if it.scope == flight.scope and 0 < it.started < flight.last_data_at)
