@@ -50,8 +50,8 @@ FILL = """
 """
 WAITS = """
     SELECT query, ARRAY(SELECT query FROM pg_stat_activity WHERE pid = ANY (pg_blocking_pids(waiter.pid)))
-    FROM pg_stat_activity waiter WHERE wait_event_type = 'Lock'
-"""
+    FROM pg_stat_activity waiter WHERE wait_event_type = 'Lock' AND wait_event <> 'extend'
+"""  # A table's file is locked for a moment as it grows, and never until a commit.
 
 
 class Gateway:
@@ -179,7 +179,7 @@ def measure(conninfo, options):
     print(f"{len(saves):,} saves, in ms: median {1e3 * cuts[49]:.0f}, p99 {1e3 * cuts[98]:.0f},", end=" ")
     print(f"longest {1e3 * max(saves):.0f}.", dict(sum((part["counts"] for part in parts), Counter())))
     print(f"Connections waiting for a lock: {statistics.mean(waiting):.1f} on average, and {max(waiting)} at most.")
-    print("On average:", ", ".join(f"{chain} {count / len(waiting):.2f}" for chain, count in chains.most_common(10)))
+    print("On average:", ", ".join(f"{chain} {count / len(waiting):.3f}" for chain, count in chains.most_common(10)))
 
 
 def main():

@@ -10,7 +10,7 @@ from support.stores import joined
 from support.waiting import until
 
 from lookahead.store.base import Batch, Kind, Row
-from lookahead.store.link import LOADED
+from lookahead.store.link import LOADED, Link
 from lookahead.store.primary import Lane, new_pool
 
 RESULT = Row(Kind.RESULT, "key", 0, b"answer")
@@ -82,3 +82,26 @@ async def test_a_connection_outlasts_errors_before_and_after_its_statements_are_
                 await lane.run("SELECT 7 %% %(n)s + %(n)s", {"n": 0})
             assert await lane.run("SELECT 7 %% %(n)s + %(n)s", {"n": 4, "unused": 0}) == [(7,)]
         assert await lane.run("SELECT %b, pg_backend_pid()", [large]) == [(large, pid)]
+
+
+async def test_many_records_that_are_read_at_once_share_statements_and_a_damaged_one_waits_alone(
+    replicas, database, monkeypatch
+):
+    records = {f"run{number}": [RESULT._replace(key=f"key{row}") for row in range(number)] for number in range(40)}
+    records["run39"] = [RESULT._replace(data=b"x" * (3 << 20))]
+    async with joined(replicas.conninfo(database)) as store:
+        for run, rows in records.items():
+            await store.queue.submit(run, JOB, {}, take=True)
+            await store.write([Batch(run, 1, [*rows, Row(Kind.TRAIL, "", 0, b"not asked for")])])
+        commit, statements = Link.commit, []
+        monkeypatch.setattr(Link, "commit", lambda *given: statements.append(given) or commit(*given))
+        found = await asyncio.gather(*(store.rows(run, [Kind.RESULT]) for run in [*records, "run5", "unknown"]))
+        assert list(map(set, found)) == list(map(set, [*records.values(), records["run5"], []]))
+        assert len(statements) == 5, "two alone, two shared, and the large one"
+
+        replicas.sql("UPDATE sizes SET rows = rows + 1 WHERE run = 'run7'", database)
+        reads = {run: asyncio.create_task(store.rows(run, [Kind.RESULT])) for run in records}
+        damaged = reads.pop("run7")
+        assert all([set(await read) == set(records[run]) for run, read in reads.items()]) and not damaged.done()
+        replicas.sql("UPDATE sizes SET rows = rows - 1 WHERE run = 'run7'", database)
+        assert set(await damaged) == set(records["run7"])

@@ -35,10 +35,11 @@ async def test_neither_followers_nor_work_on_lost_gateways_stand_in_line_before_
         [lost] = [member for member in (await store.members.beat(REPORT, {}, False))[0] if member.boot == "lost"]
         with psycopg.connect(conninfo, target_session_attrs="read-write") as holder:
             holder.execute("LOCK lookahead.restores, lookahead.ledgers")
-            work = [store.members.close_ledger(lost), store.members.write_ledger(0, {})]
-            stuck = [asyncio.create_task(each) for each in (*work, *(store.run("run") for _ in range(30)))]
+            stuck = [asyncio.create_task(store.run("run")) for _ in range(30)]
             await asyncio.sleep(0)
             assert await store.rows("run") == [row]
+            stuck += map(asyncio.create_task, [store.members.close_ledger(lost), store.members.write_ledger(0, {})])
+            await asyncio.sleep(0)
             await store.members.beat(REPORT, {}, False)
             assert not any(task.done() for task in stuck)
         await asyncio.gather(*stuck)

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import os
 import re
+import select
 import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -45,6 +46,7 @@ _BARRIER = f"""
         set_config('client_min_messages', 'warning', true), pg_logical_emit_message(true, 'lookahead', ''::text)
 """
 _PLACEHOLDER = re.compile(r"%(?:\((\w+)\))?([sbt%])")
+_READS_A_TURN = 128
 _USES_UNPREPARED, _MOST_PREPARED, _MOST_COUNTED = 5, 200, 1000
 
 
@@ -191,9 +193,13 @@ class Link:
         """Finish sending, and read until so many transactions have ended. One that fails to commit adds an error."""
         server = self.connection.pgconn
         results: list[PGresult] = []
+        reads = 0
         while transactions:
             while (is_sending := bool(server.flush())) or server.is_busy():
-                await _until_ready(server.socket, is_sending)
+                # libpq reads about 16 KB at a time, and a busy event loop takes long to come round again.
+                reads += 1
+                if is_sending or reads % _READS_A_TURN == 0 or not _is_readable(server.socket):
+                    await _until_ready(server.socket, is_sending)
                 server.consume_input()
             if (result := server.get_result()) is None:
                 if server.status == psycopg.pq.ConnStatus.BAD:
@@ -231,6 +237,11 @@ def _numbered(statement: str) -> tuple[bytes, list[str | int], list[PyFormat]]:
         return f"${list(formats).index(key) + 1}"
 
     return _PLACEHOLDER.sub(number, statement).encode(), list(formats), list(formats.values())
+
+
+def _is_readable(descriptor: int) -> bool:
+    (poll := select.poll()).register(descriptor, select.POLLIN)
+    return bool(poll.poll(0))
 
 
 async def _until_ready(descriptor: int, is_sending: bool) -> None:

@@ -10,7 +10,7 @@ Each transaction is sent whole, so a client that is paused holds no locks. A com
 replica, so a statement that a barrier follows does not wait: the barrier does, and it holds none.
 
 A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has 11 connections at
-most: one each for notices, its heartbeat and sealing, three for saves and other short writes, three for other work that
+most: one each for notices, its heartbeat and sealing, three for saves and the ledger, three for other work that
 runs and their clients wait on, and two for all else. The lanes of a pool take turns, however long one's line is.
 """
 
@@ -204,10 +204,10 @@ class Lane:
         self._free = pool or primary.for_the_rest
         self._is_bulky = seconds >= _USUAL_SECONDS  # Otherwise, as for a heartbeat, a late answer is of no use.
 
-    async def run(self, statement: str, values: Any = (), *, barrier: bool = True) -> Rows:
+    async def run(self, statement: str, values: Any = (), *, barrier: bool = True, awaits_repair: bool = True) -> Rows:
         """Waits out any failure of the store. The statement may be run more than once.
 
-        Once the caller is cancelled, it is not sent again.
+        Once the caller is cancelled, it is not sent again. Unless it `awaits_repair`, a damaged page is its error.
         Turn `barrier` off only if the statement calls the schema's `barrier()`, or nothing rests on the answer. It then
         keeps its locks until a replica has it, so it must take none that all gateways share, as `pg_notify` does.
         """
@@ -216,6 +216,8 @@ class Lane:
                 async with self._turns:
                     return await self._try(statement, values, barrier)
             except _DAMAGE as error:  # Other statements go on meanwhile, and this one waits for another primary.
+                if not awaits_repair:
+                    raise
                 self._primary.complain(f"the disk of the store's primary is damaged: {_first_line(error)}")
                 await asyncio.sleep(_MENDING_SECONDS)
 
