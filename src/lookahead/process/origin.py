@@ -22,7 +22,7 @@ Place = tuple[str, int, int, int, int]
 """A file, and an instruction's first line, last line, first column and last column."""
 
 _places: dict[tuple[int, int], tuple[Place, CodeType]] = {}  # By address: a code's own hash reads it all.
-relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints.
+relays: set[int] = set()  # The threads that only pass on what a subprocess reads and prints, or are spare.
 _looking = RLock()
 _main_frame: dict[int, Callable[[], FrameType]] = {}  # By process id.
 _LIBRARIES = (os.path.dirname(os.__file__) + os.sep, os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen ")

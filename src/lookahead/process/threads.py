@@ -90,6 +90,16 @@ def step_aside() -> None:
         lock.release()
 
 
+@contextmanager
+def keeping_way() -> Iterator[None]:
+    """Around a wait that is over in a moment, for which it is not worth stepping aside."""
+    token = made_way.set(None)
+    try:
+        yield
+    finally:
+        made_way.reset(token)
+
+
 def pause(seconds: float) -> None:
     step_aside()
     (time.sleep if are_green() else _real_sleep)(seconds)

@@ -67,7 +67,7 @@ class Link:
         self._dormant = dormant.pop(fd, None)
         self._reader = wire.reader()
         self._unsent = bytearray()
-        self._sending = RLock()
+        self._sending, self._is_in_push = RLock(), False
         self._reading: Any = RLock()
         self._pushing = allocate_lock()  # Held by the one follower that keeps trying a full socket.
         self._followers: dict[Any, None] = {}  # The lock that each sleeps on, oldest first.
@@ -104,15 +104,20 @@ class Link:
 
     def push(self, is_waiting: bool = False) -> None:
         with self._sending:
+            if self._is_in_push:  # A finaliser or a signal's handler has queued more, which the outer call sends.
+                return
             if self._dormant and (kept := self._dormant.wake(is_waiting)):
                 self._dormant, self._unsent = None, kept
             try:
+                self._is_in_push = True
                 while self._unsent:
                     del self._unsent[: self._socket.send(self._unsent, _AT_ONCE)]
             except BlockingIOError:
                 pass
             except OSError:
                 self._unsent.clear()  # The agent is gone, which the next read reports.
+            finally:
+                self._is_in_push = False
 
     def drain(self) -> None:
         """Block until all that was queued is on the socket."""

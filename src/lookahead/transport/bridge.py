@@ -14,6 +14,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
+import os
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
@@ -26,12 +27,14 @@ from lookahead.core import marks
 from lookahead.core.messages import Head, Part, Request
 from lookahead.core.tasks import current_task
 from lookahead.process import late_threads, origin
-from lookahead.process.threads import CROWD, lock_to_wait_on, made_way, starting, step_aside, without_signals
-from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload
+from lookahead.process.threads import CROWD, are_green, lock_to_wait_on, made_way, starting, step_aside, without_signals
+from lookahead.transport.answer import CLOSED, Answer, Failed, Pieces, Upload, own_transport
 
 AsyncPieces = AsyncGenerator[Head | bytes | Part, None]
 _Ask = tuple[str, Callable[[Any], None]]  # A step for the thread to take, and where its outcome goes.
 _BEGIN, _READ = "begin", "read"
+_awaited: set[object] = set()  # An event for each task that is waiting for an exchange.
+_spares: dict[int, list[SimpleQueue[Callable[[], None]]]] = {}  # By process: the inboxes of idle threads.
 _LONGEST_WAY = 0.05  # Seconds, in case the thread sleeps without saying so.
 _CANCELLED_IN, _LONGEST_ROUND = (
     10,
@@ -174,8 +177,9 @@ class AsyncAnswer:
         self.line.callers = [] if self._has_head else origin.callers()
         self._asks.put((step, deliver))
         try:
+            _awaited.add(ready)
             self._deliver, start, self._start = deliver, self._start, None
-            if start and _thread._count() >= CROWD:
+            if start and len(_awaited) >= CROWD:
                 loop.call_next(_make_way, start, deliver)  # By then, the task is seen to be waiting.
             elif start:
                 start()
@@ -190,20 +194,47 @@ class AsyncAnswer:
         finally:
             self.line.callers = []  # Their variables may hold this answer.
             self.line.handover.end()
+            _awaited.discard(ready)
         return outcome[0]
 
 
 def _start(context: contextvars.Context, *arguments: Any, way: Any = None) -> None:
     context.run(made_way.set, way)
+    work: Callable[[], None] = partial(context.run, _serve, *arguments)
+    spares = _spares.setdefault(os.getpid(), []) if way and not are_green() else None
+    with contextlib.suppress(IndexError):  # The last has just ended.
+        if spares:
+            return spares.pop().put(work)
     with late_threads.allowed(), without_signals():
-        _thread.start_new_thread(context.run, (partial(_serve, *arguments),))
+        _thread.start_new_thread(_work, ([work], spares))
+    return None
+
+
+def _work(first: list[Callable[[], None]], spares: list[SimpleQueue[Callable[[], None]]] | None) -> None:
+    """A thread that has served one of a crowd waits a moment for another, since to start one costs much more."""
+    first.pop()()
+    while spares is not None and len(spares) < CROWD:
+        origin.relays.add(_thread.get_ident())
+        inbox: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        spares.append(inbox)
+        try:
+            first.append(inbox.get(timeout=_LONGEST_WAY))
+        except Empty:
+            with contextlib.suppress(ValueError):  # It has just been given work.
+                return spares.remove(inbox)
+            first.append(inbox.get())
+        finally:
+            origin.relays.discard(_thread.get_ident())
+        first.pop()()
+    return None
 
 
 def _make_way(start: Callable[..., None], deliver: Callable[[Any], None]) -> None:
     (way := lock_to_wait_on()).acquire()
     starting.add(way)
     try:
-        start(way=way)
+        with own_transport():  # Outside any task, this would pass for a thread of the script's.
+            start(way=way)
     except RuntimeError as error:  # The system has no more threads.
         starting.discard(way)
         deliver(error)

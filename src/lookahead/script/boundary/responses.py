@@ -32,7 +32,7 @@ from lookahead.core.messages import (
 from lookahead.core.tuples import NamedTuple
 from lookahead.dialects import asks_model
 from lookahead.process import origin
-from lookahead.process.threads import RLock, get_ident, pause
+from lookahead.process.threads import RLock, get_ident, keeping_way, pause
 from lookahead.record import facts
 from lookahead.script.boundary import overdue
 from lookahead.script.boundary.own_responses import OwnResponse
@@ -471,7 +471,8 @@ class Response:
                         parts.liaison.unread.add(self._step.number)
                     with self._going_first(call.quota):
                         parts.liaison.ask(need, self._handover)
-            with idle_slots.wanted(call.quota):
+            is_saved = self._is_replayed and self._steps.history.was_answered(self._step.number)
+            with idle_slots.wanted(call.quota), keeping_way() if is_saved else nullcontext():
                 self._wait(may_fork=not need.effect)
         except InLane:
             raise

@@ -77,7 +77,8 @@ class Bell:
                 callback()
 
         timers.append(loop.call_later(self.seconds, once))
-        self._wake = lambda: (loop.call_soon if _running_loop() is loop else loop.call_soon_threadsafe)(once)
+        thread = get_native_id()
+        self._wake = lambda: (loop.call_soon if _is_at_work(loop, thread) else loop.call_soon_threadsafe)(once)
         if self._has_rung:
             loop.call_soon(once)
 
@@ -160,7 +161,7 @@ class Baton:
                 bell.seconds = min(seldom(place), (SOON if is_watching else LATER) * place**2)
                 return False
             self._hold = hold = _Hold(strand, bell.thread, limit)
-        if loop := _running_loop():
+        if loop := loop or _running_loop():
             hold.is_in_loop = loop
             loop.call_soon(self._await_idle, loop, hold, _MOST_ROUNDS)
         return True
@@ -169,6 +170,8 @@ class Baton:
         if self._hold is hold and rounds and getattr(loop, "_ready", True):
             loop.call_soon(self._await_idle, loop, hold, rounds - 1)
         else:
+            if self._line:
+                loop.call_soon(bool)  # So the next in line is rung without a system call: see `_is_at_work`.
             self._drop(hold)
 
     def _drop(self, hold: _Hold, is_taken: bool = False) -> None:
@@ -218,6 +221,15 @@ class Consumers:
         waiting = self._conditions.copy()
         counts = Counter(waiting.values())
         return {thread for thread, one in waiting.items() if one is None or len(one._waiters) < counts[one]}
+
+
+def _is_at_work(loop: Any, thread: int) -> bool:
+    """Whether this is that loop's thread, and the loop needs no waking. A signal's handler may find it asleep."""
+    return get_native_id() == thread and bool(getattr(loop, "_ready", None) or loop in _tasks_by_loop())
+
+
+def _tasks_by_loop() -> Any:
+    return getattr(sys.modules["asyncio.tasks"], "_current_tasks", ())
 
 
 def _running_loop() -> Any:

@@ -10,6 +10,7 @@ from collections import Counter, deque
 from time import monotonic, process_time, thread_time
 
 from lookahead.process import origin
+from lookahead.process.threads import CROWD
 from lookahead.record.past import START
 from lookahead.record.trail import Woke
 from lookahead.script.threads.baton import LATER, Baton, Bell, Consumers, seldom
@@ -265,7 +266,11 @@ class Order:
             self._arrived[wait] = bell
             self.skip_locks(self._due.get(wait, 0), wait)
         try:
-            while (head := self._head()) is not None and head != wait and (wait is None or wait in self._due):
+            if len(self._bells) > CROWD and self._is_ahead_of(wait):  # Others are watching, and this costs less.
+                self.baton.rest_unless_in_loop()
+                bell.seconds = seldom(len(self._bells))
+                yield bell
+            while self._is_ahead_of(wait) and (head := self._head()) is not None:
                 now, cpu = monotonic(), process_time() - self._spent_waiting
                 diverted = self._suspects and self._suspect_at(head)
                 if head is not last or (self.is_on_its_way() and not diverted):
@@ -291,6 +296,10 @@ class Order:
                 del self._bells[bell]
                 if was_watcher and self._bells:
                     next(iter(self._bells)).ring()
+
+    def _is_ahead_of(self, wait: object) -> bool:
+        """Whether a recorded wait has to end before this one may. With None, whether any is left."""
+        return (head := self._head()) is not None and head != wait and (wait is None or wait in self._due)
 
     def _suspect_at(self, head: Any) -> str | None:
         """A key to settle, if this is the beginning of a call that a thread made as Ctrl-C stopped the script."""

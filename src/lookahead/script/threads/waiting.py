@@ -6,6 +6,7 @@ Such a wait is written once, as a generator. It yields a `Bell` to wait for, or 
 from __future__ import annotations
 
 import sys
+from functools import partial
 
 from lookahead.process.threads import pause
 
@@ -27,19 +28,25 @@ def sit_out(ticks: Iterator[Any]) -> None:
 
 async def await_out(ticks: Iterator[Any]) -> None:
     """Suspend this task until the wait is over. If the task is cancelled, the generator is closed."""
+    loop = None
     try:
         for bell in ticks:
             import asyncio
 
-            if not (loop := asyncio._get_running_loop()):
+            if not (loop := loop or asyncio._get_running_loop()):
                 await sys.modules["trio"].sleep(_TICK)
             elif bell:
-                bell.call_back(loop, (rung := asyncio.Event()).set)
-                await rung.wait()
+                bell.call_back(loop, partial(_finish, rung := loop.create_future()))
+                await rung
             else:
                 await asyncio.sleep(_TICK)
     finally:
         ticks.close()  # type: ignore[attr-defined]
+
+
+def _finish(future: Any) -> None:
+    if not future.done():
+        future.set_result(None)
 
 
 def woke(steps: Steps, is_new: bool = False) -> None:
