@@ -468,7 +468,7 @@ import datetime, time
 def by_the_calendar(attempt, limit):
     start = datetime.datetime.now()
     while not attempt():
-        elapsed = (datetime.datetime.now() - start).total_seconds()
+        elapsed = datetime.timedelta.total_seconds(datetime.datetime.now() - start)
         if elapsed >= limit:
             return False
         time.sleep(0.01)

@@ -16,6 +16,7 @@ from lookahead.core import wire
 from lookahead.core.errors import say
 from lookahead.core.messages import (
     Awaited,
+    Early,
     Granted,
     Kept,
     Notice,
@@ -82,7 +83,7 @@ class Link:
         self.snapshot: str | None = None  # The address at which the agent wants one.
         self.lanes: str | None = None  # The same for a fork for lanes.
         self.has_polled = False  # The agent says so, and the wait has yet to be counted.
-        self.trail_kept = 0
+        self.trail_kept = self.early_calls = 0
         self.waiting: set[object] = set()  # A token for each wait that is under way.
         self.waited_long_at = float("-inf")  # When the last one ended that a fault may have drawn out.
         self._noticed = False
@@ -286,6 +287,8 @@ class Link:
             elif kind is Awaited:
                 if message.key in self.inboxes:
                     self.awaited.add(message.key)
+            elif kind is Early:
+                self.early_calls += 1
             elif kind is Offered:
                 self.offered.add(message.key)
             elif kind is Worked:

@@ -239,8 +239,8 @@ def _is_time(tree: ast.AST) -> bool:
     match tree:
         case ast.BinOp(inner, ast.Div() | ast.FloorDiv()) | ast.Attribute(inner, "seconds" | "days"):
             return _is_time(inner)
-        case ast.Call(ast.Attribute(inner, name)) if name in _METHODS:
-            return _is_time(inner)
+        case ast.Call(ast.Attribute(inner, name), args) if name in _METHODS:  # It may be called on its class.
+            return any(map(_is_time, (inner, *args)))
         case ast.IfExp():
             return any(map(_is_time, _arms(tree)))
         case ast.BinOp() | ast.UnaryOp() | ast.Compare() | ast.keyword():

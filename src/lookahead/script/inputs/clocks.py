@@ -16,6 +16,7 @@ from functools import partial
 from itertools import repeat, starmap
 
 from lookahead.core.built_ins import target_of
+from lookahead.core.errors import say
 from lookahead.process import forks
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record.older import Lacks
@@ -45,6 +46,10 @@ _LOOP = "asyncio.BaseEventLoop.time"
 _SINGLE_READINGS = 1000
 _BLOCK_READINGS = 1 << 14
 _MOST_BYTES = 16 << 20  # Of one attempt's blocks. Later readings are true, but a replay reads the clock afresh.
+_STEPS_OF_A_CALL, _SUBTRACT = 2, 10  # A tool and its request; the argument of `BINARY_OP`.
+_LOOKS_INSTANT = (
+    "this script seems to time its calls, and those that start early look instant. For true times, use --sequential"
+)
 _NOBODY = object()
 _saving = RLock()
 
@@ -77,6 +82,7 @@ class _Series:
 
 class _Clock:
     room: ClassVar[int] = _MOST_BYTES
+    has_told: ClassVar[bool] = False
 
     def __init__(self, name: str, source: str, recorder: Recorder, *, steady: bool) -> None:
         """`source` is its function in `time`. A `steady` clock never goes back, even across a resume."""
@@ -92,6 +98,7 @@ class _Clock:
         self._users: dict[str, Any] | None = None  # The globals of the user's module that read it last.
         self._busy_caller: object = _NOBODY  # Whose readings go straight into the script's next block.
         self.used: list[_Series] = []
+        self._calls: tuple[int, int] | None = None  # The early calls and the steps before the script's last reading.
         self._deadlines = library_deadlines.Clock(recorder)
 
     def carry_on(self) -> None:
@@ -129,6 +136,8 @@ class _Clock:
             return self._real() + self._offset  # The loop's deadlines have to go by the clock that the script sees.
         if series.may_keep_deadline and self.thread is not None and not in_own_transport.get():
             return self._deadlines.hold(sys._getframe(depth), self._read_series(series, caller))
+        if series is self._script and self._name not in _CPU_CLOCKS and self.thread is not None:
+            self._note_timing(depth + 1)
         is_heard = self._recorder.overdue.hears_clocks and self.thread is not None
         if not (is_heard and series in (self._script, self._loop)) or self._name in _CPU_CLOCKS:
             return self._read_series(series, caller)
@@ -138,6 +147,17 @@ class _Clock:
         if self._recorder.overdue.deadlines.is_at_stake:
             self._busy_caller = _NOBODY
         return reading
+
+    def _note_timing(self, depth: int) -> None:
+        """Tell the user once if two readings enclose a single call that began early, in code that subtracts."""
+        before, self._calls = self._calls, (now := (self._recorder.link.early_calls, self._recorder.steps.count))
+        if not before or now[0] == before[0] or now[1] - before[1] > _STEPS_OF_A_CALL or _Clock.has_told:
+            return
+        from opcode import opmap
+
+        if bytes([opmap["BINARY_OP"], _SUBTRACT]) in sys._getframe(depth).f_code.co_code:
+            _Clock.has_told = True
+            say(_LOOKS_INSTANT)
 
     def _read_series(self, series: _Series, caller: object) -> int:
         if get_ident() != self.thread:
