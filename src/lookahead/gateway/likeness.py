@@ -40,6 +40,7 @@ class Answer(NamedTuple):
     """What is compared of one answer."""
 
     asked: int  # A hash of its request.
+    section: str  # Of its server: the first step of its path, unless that alone names what is asked for.
     text: int  # A hash of its body.
     form: int  # A hash of all that it says, but for numbers and the words of its request.
     outline: frozenset[str]  # Its status and type, and the fields of its JSON that hold anything.
@@ -67,8 +68,14 @@ def answer_of(request: Request, parts: Sequence[Part], seconds: float, crowd: in
     outline = frozenset([str(head.status), kind, *islice(fields, _MOST_FIELDS)])
     of_load = len(words) <= _SHORT_WORDS and any(found not in asked for found in _OF_LOAD.findall(text))
     form, first_words = hash((outline, frozenset(words))), frozenset(islice(words, _MOST_WORDS))
-    hashes = hash((request.url, request.body)), hash(text), form
-    return Answer(*hashes, outline, first_words, size, seconds, crowd, of_load)
+    names = hash((request.url, request.body)), _section_of(request), hash(text), form
+    return Answer(*names, outline, first_words, size, seconds, crowd, of_load)
+
+
+def _section_of(request: Request) -> str:
+    path, has_query, _ = request.url.split("/", 3)[-1].partition("?")
+    first, has_more, _ = path.partition("/")
+    return first if (has_more or has_query or request.body) and not any(map(str.isdigit, first)) else ""
 
 
 def _fields(document: object, path: str = "$", depth: int = 2) -> Iterator[str]:
@@ -120,7 +127,7 @@ class Likeness:
         if answer.form not in self._is_true:
             self._has_false_alarm |= answer.speaks_of_load
             self._true_twins += bool(self._twins(answer))
-        if len(self._sure) < _MOST_SURE or self._is_odd(answer, self._sure):
+        if len(self._sure) < _MOST_SURE or not (models := self.models_for(answer)) or self._is_odd(answer, models):
             self._sure.append(answer)
         if answer.outline not in self._outlines:
             self._outlines.append(answer.outline)
@@ -143,9 +150,9 @@ class Likeness:
 
     # Judgements.
 
-    @property
-    def has_model(self) -> bool:
-        return bool(self._sure)
+    def models_for(self, answer: Answer) -> list[Answer]:
+        """Return the answers that came alone from its section. One tool may ask for things of many kinds."""
+        return [it for it in self._sure if it.section == answer.section]
 
     def is_refuted(self, answer: Answer) -> bool:
         return self._is_true.get(answer.form) is False
@@ -162,7 +169,7 @@ class Likeness:
 
     def is_quick(self, answer: Answer, models: Sequence[Answer] = ()) -> bool:
         """Tell whether it came much sooner than each of these, or else of the answers that came alone."""
-        least = min((it.seconds for it in models or self._sure), default=0.0)
+        least = min((it.seconds for it in models or self.models_for(answer)), default=0.0)
         return _QUICKER * answer.seconds + _LEAST_SECONDS < least
 
     def _speaks_of_load(self, answer: Answer) -> bool:
@@ -178,10 +185,11 @@ class Likeness:
         if not (self._sure or others):
             return Trust.UNKNOWN
         # With no answer that came alone, the one that took the most work stands in.
-        models = self._sure or [max([*others, answer], key=lambda it: it.seconds)]
+        peers = [it for it in others if it.section == answer.section]
+        models = self.models_for(answer) or [max([*peers, answer], key=lambda it: it.seconds)]
         if any(_are_alike(it, answer) for it in self._sure) and not self._is_odd(answer, models):
             return Trust.LIKELY
-        if self._is_odd(answer, models) or self._lacks_words(answer, models, others) or self._is_repeated(answer):
+        if self._is_odd(answer, models) or self._lacks_words(answer, models, peers) or self._is_repeated(answer):
             return Trust.DOUBTED
         if len(others) < 2:  # One other answer does not show whether they all differ.
             return Trust.UNKNOWN

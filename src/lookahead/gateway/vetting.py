@@ -127,7 +127,7 @@ class Vetting:
             if not is_first and answer.seconds < _OTHERS_WAIT / 2 and has_copy:
                 return Ruling.ASK_AGAIN
             trust = Trust.LIKELY
-        self._close(is_true=(is_first or trust is Trust.UNKNOWN) and not self._likeness.has_model)
+        self._close(is_true=(is_first or trust is Trust.UNKNOWN) and not self._likeness.models_for(answer))
         return Ruling.KEEP
 
     def _others(self, flight: Flight) -> list[Flight]:
