@@ -27,7 +27,8 @@ A stage is the middle of a key: the last write, era and round. No guess is sent 
 compares no clocks. A key does not say which wait a lookup follows, so such a guess connects anew, as does a repeated lookup. A borrowed connection must have been idle for under a second. Python too
 hangs if a machine dies during a call, so that only adds a second to the window. A published model is the same on every backend, so its requests also borrow from earlier runs.
 
-Nodes now keep connections for each client, so every client says when it is closed, and not only one that has sent a side effect.
+Nodes now keep connections for each client, so every client says when it is closed, and not only one that has sent a side effect. The test of that failed for `requests.get`: our stand-in for
+its socket was in a cycle with the pool, which so lived until the next collection. A loop held up to 10 connections at a server where Python holds 2. With the cycle broken it holds 2.
 
 ## What it costs
 

@@ -149,3 +149,13 @@ def test_a_refusal_is_read_after_the_upload_has_failed(tls_server, monkeypatch, 
         threading.Thread(target=refuse, daemon=True).start()
         (part,) = run(upload())
     assert (part.head.status, part.data, part.failure) == (int(answer[9:12]), b"no", None)
+
+
+def test_a_client_that_has_only_read_takes_its_connection_with_it(scripts, server):
+    """Otherwise each `requests.get` would hold one of a small server's workers."""
+    scripts.changes["upstream.pool"] = "BLOCKING_SECONDS = IDLE_SECONDS = 600"
+    script = scripts.write(f"import requests\nrequests.get('{server.url}/plain')\ninput()")
+    process = scripts.start("run", "--prefetch", "GET */plain quota=q", "--quota", "q=1", script)
+    assert server.hung_up.wait(60) and process.poll() is None
+    process.communicate("\n", 60)
+    assert process.returncode == 0

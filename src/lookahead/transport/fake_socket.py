@@ -157,6 +157,7 @@ class FakeSocket:
                     answer.wait_for_head()
             answer.close()
         self._answer = self._reader = None
+        del self._complete  # It refers to this and to the pool, whose connections must close as soon as it is dropped.
 
     def retell(self, failed: Failed, run: Callable[[], Any]) -> Any:
         """Have the library make the request again, on a connection that fails at once as the real one did."""
