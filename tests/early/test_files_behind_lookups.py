@@ -6,6 +6,7 @@ import pytest
 from support.mock_provider import MockProvider
 from support.waiting import wait_until
 
+from lookahead.core.identity import LOCAL_FILES, Ledger, url_resource
 from lookahead.core.messages import Request
 from lookahead.script.ordering import disks, named_files
 
@@ -85,52 +86,44 @@ def test_a_lookup_sees_which_files_exist_and_what_sqlite_has_committed(provider,
     assert outcome.stdout.split() == list("123456"), outcome.stderr
 
 
-@pytest.mark.parametrize("write", ["appended to", "kept open", "written again"])
-def test_lookups_overlap_past_a_file_that_nobody_reads(provider, tmp_path, write):
-    path = tmp_path / "results"
-    if not disks.notes_reads(str(tmp_path)):
+def sizes_seen(provider, path, write):
+    """Run a loop whose file has n + 1 bytes at lookup n. One that comes in its turn waits until the next has come."""
+    if not disks.notes_reads(str(path.parent)):
         pytest.skip("this disk keeps no times of access")
+    seen = []
 
     def answer(request):
-        size, since = path.stat().st_size if path.exists() else 0, len(provider.log)
-        is_in_turn = size == sum(range(number_of(request) + 2)) or (
-            write == "written again" and size == number_of(request) + 1
-        )
+        number, size = number_of(request), path.stat().st_size if path.exists() else 0
+        seen.append((number, size))
         time.sleep(0.02)  # So each change gets a time of its own.
-        if number_of(request) == 6 and is_in_turn:
-            wait_until(lambda: was_asked(provider, 7, since))
-        return {"text": is_in_turn}
+        if size == number + 1 and 4 <= number < 15:
+            wait_until(lambda: (number + 1, number) in seen or (number + 1, size) in seen)
+        return {"text": size}
 
     provider.answer = answer
     outcome = provider.run(
         f"""
         PATH, kept = {str(path)!r}, None
-        for number in range(8):
-            value = "x" * (number + 1)
+        for number in range(16):
+            value = "x" * (number + 1 if {write == "written again"} else 1)
             {WRITES[write]}
             print(text(post(f"/item/{{number}}")))
         """,
         LOOKUPS,
     )
-    assert outcome.stdout.split()[-1] == "False", outcome.stderr
+    if outcome.code:
+        pytest.fail(outcome.stderr)
+    return list(map(int, outcome.stdout.split()))
+
+
+@pytest.mark.parametrize("write", ["appended to", "kept open", "written again"])
+def test_lookups_overlap_past_a_file_that_nobody_reads(provider, tmp_path, write):
+    assert sizes_seen(provider, tmp_path / "results", write) != list(range(1, 17))
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that a server has looked at a file's size")
 def test_a_lookup_sees_the_size_of_a_file_that_nobody_reads(provider, tmp_path):
-    path = tmp_path / "results"
-    if not disks.notes_reads(str(tmp_path)):
-        pytest.skip("this disk keeps no times of access")
-
-    def answer(request):
-        size, since = path.stat().st_size if path.exists() else 0, len(provider.log)
-        time.sleep(0.02)
-        if number_of(request) == 6 and size == 7:
-            wait_until(lambda: was_asked(provider, 7, since))
-        return {"text": size}
-
-    provider.answer = answer
-    source = f"for n in range(8):\n    open({str(path)!r}, 'a').write('x'), print(text(post(f'/item/{{n}}')))"
-    assert provider.run(source, LOOKUPS).stdout.split() == list("12345678")
+    assert sizes_seen(provider, tmp_path / "results", "appended to") == list(range(1, 17))
 
 
 @pytest.mark.parametrize(
@@ -150,3 +143,20 @@ def test_names_are_found_by_their_endings_and_paths_whole():
     request = Request("POST", "http://localhost/a%20b.md", (), b'{"file": "dir\\/about.txt.gz"}')
     assert named_files.among(names, request) == [b"out.txt", b"t.txt", b"out", b"a b.md", b"txt"]
     assert named_files.whole_paths({b"/a/b", b"/a/c", b"/d"}, b"/x/a/b /a/ c /d") == {b"/a/b", b"/d"}
+
+
+def test_a_file_from_before_the_early_lookups_voids_none(provider):
+    provider.answer = lambda request: {"text": request.is_early}
+    provider.awaits = lambda: was_asked(provider, 1)
+    outcome = provider.run("open('notes', 'w').close()\nask('first')\nprint(text(post('/item/1')))", LOOKUPS)
+    assert outcome.stdout == "True\n", outcome.stderr
+
+
+@pytest.mark.quick
+def test_a_shadow_foresees_that_the_first_write_to_an_open_file_holds_a_lookup_back():
+    ledger, reads = Ledger(), (url_resource("http://localhost/item"), LOCAL_FILES)
+    ledger.expect_news()
+    shadow = ledger.branch()
+    ledger.news((LOCAL_FILES,))
+    assert [shadow.series(name, reads) for name in "ab"] == [ledger.series(name, reads) for name in "ab"]
+    assert shadow.writes == 1

@@ -28,6 +28,8 @@ if TYPE_CHECKING:
     from lookahead.script.journal import Journal
 
 _SCRIPT, _COMMAND = "script", "command"
+_COUNTED = object()
+"""In place of how a file was: its change has been counted as a write that holds lookups back."""
 _SHORTEST_KEY, _LONGEST_SCRIPT, _MOST_WORDS = 16, 1 << 16, 16
 _SCRIPT_ENDINGS = "", ".sh", ".bash", ".zsh", ".py", ".js", ".mjs", ".ts", ".rb", ".pl"
 _SECONDS_A_SYSTEM_CALL, _SECONDS_A_TRACER = 100e-6, 0.003
@@ -131,6 +133,7 @@ class Exposure:
 
         self._changed: dict[str, object] = {}  # Files that may have changed since the last lookup, and how they were.
         self._unread: dict[str, tuple[int, ...]] = {}  # By path: its `unread_state`, since before any early lookup.
+        self._expected: set[str] = set()  # The open files of which `after_key` has told.
         self._notes_reads: dict[int, bool] = {}  # By device.
         self._has_hidden = self._has_lost_track = False  # Since then, a secret folder has changed, or been told.
 
@@ -173,11 +176,11 @@ class Exposure:
             if not (self._secrets and self._secrets.hides(os.path.realpath(path), _SCRIPT)):
                 self.give_away()
                 if not is_in_tool:
-                    self._changed[path] = None
+                    self._changed[path] = _COUNTED if self._journal.ledger.are_files_read else None
             else:
                 self._has_hidden |= not is_in_tool
 
-    def before_lookup(self, stamps: Mapping[str, object], lasting: Iterable[str], settled: int) -> None:
+    def before_lookup(self, stamps: Mapping[str, object], lasting: set[str], settled: int) -> None:
         """Give up the early lookups on this machine, if they began before a change that their server may read.
 
         A server that goes by a file has to read it once it has changed. So a file does not matter if it had an unread
@@ -185,18 +188,26 @@ class Exposure:
         ones can change again with no event, and early lookups may have begun behind writes up to `settled`.
         """
         states = {path: disks.unread_state(path) for path, stamp in stamps.items() if stamp != self._changed[path]}
+        counted = {path for path, seen in self._changed.items() if seen is _COUNTED} - lasting
         self._changed = {path: stamps[path] for path in lasting if path in stamps}
         doubtful = {path: state for path, state in states.items() if not state or state != self._unread.get(path)}
-        matters, self._has_lost_track = bool(doubtful) or self._has_lost_track, False
-        if matters and self._journal.ledger.last_write((LOCAL_FILES,)) <= settled:
+        ledger, is_uncounted = self._journal.ledger, self._has_lost_track or bool(doubtful.keys() - counted)
+        if ledger.is_news_due or (is_uncounted and ledger.last_write((LOCAL_FILES,)) <= settled):
             self._journal.news((LOCAL_FILES,))
         for path, state in doubtful.items():
             if state and state[0] not in self._notes_reads:
                 self._notes_reads[state[0]] = disks.notes_reads(path)
             self._unread[path] = state if state and self._notes_reads[state[0]] else ()
         if states or self._has_hidden:
-            self._journal.judge_files(matters)
-        self._has_hidden = False
+            self._journal.judge_files(bool(doubtful) or self._has_lost_track)
+        self._has_hidden = self._has_lost_track = False
+
+    def after_key(self, open_files: Iterable[str]) -> None:
+        """A shadow sees no write to an open file. So tell it to expect the first, which will hold a lookup back."""
+        if new := {path for path in open_files if path in self._changed} - self._expected:
+            self._expected |= new
+            if not all(map(self._unread.get, new)) and not self._journal.ledger.is_news_due:
+                self._journal.expect_news()
 
     @property
     def changed_files(self) -> list[str]:
