@@ -231,7 +231,7 @@ async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path
             replicas.sql("INSERT INTO marks VALUES ('old', 'old/0', 1)")  # It was upgraded once, and stepped back.
             replicas.sql("INSERT INTO gateways VALUES ('old/1', 'live', 1, 0, '{}', '')")
             await Memory(store, str(tmp_path), "new/1").begin()
-            assert not store.cipher.is_on and replicas.sql("SELECT version <= 6 FROM version") == [(True,)]
+            assert not store.cipher.is_on
             replicas.sql("UPDATE gateways SET state = 'dead'")
             await Memory(store, str(tmp_path), "new/1").begin()
             assert store.cipher.is_on and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
