@@ -125,10 +125,10 @@ class Attempt:
     def start(self, runner: Runner, record: Record, quotas: dict[str, tuple[Any, ...]], is_alone: bool = False) -> None:
         run, epoch = self._claim[:2]
         unfinished = tuple(key for key in record.parts if not record.whole(key))
-        self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
-        if lacks_observation(record.trail, record.parts):
+        if lacks_observation(record.trail, record.parts):  # First, so that no script can be adopted without it.
             self.session.recorder.trail(Trail(len(record.trail), (observed := trail.encode(trail.Observed()),)), None)
             record.trail.append(observed)
+        self.session.recorder.row(place_row(epoch, Place(runner.name, runner.boot, *runner.home, unfinished)))
         self._counters["scripts_restarted"] += bool(record.places)
         self._join(runner)
         runner.entrust(run, epoch)
