@@ -70,7 +70,7 @@ def unread_state(path: str) -> tuple[int, ...] | None:
 def notes_reads(path: str) -> bool:
     """Tell whether the kernel sets this file's time of access at the first read after a change."""
     with suppress(OSError):
-        return not posix.statvfs(path).f_flag & os.ST_NOATIME and are_local([os.path.realpath(path)])
+        return are_local([os.path.realpath(path)]) and not posix.statvfs(path).f_flag & os.ST_NOATIME
     return False
 
 
