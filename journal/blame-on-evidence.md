@@ -37,8 +37,16 @@ The first rule for refusals did nothing for a real script, and passed on the vir
 The rule stays for fleets, where calls follow each other closely. The 502 keeps its try alone, since a full server also fails the same request twice while its neighbours succeed.
 
 An outage looks like a used-up limit by the minute that names no time. So guesses return at once after the first, and feel their way back if another follows within five minutes.
+In `benchmarks/stress/provider.py 429`, no guess had started in the 80 s after a minute of refusals. The quota is now full again after 11 s.
 
 ## Seats among many quotas
 
 Each run took a seat in every quota, so with 50 quotas no slot was left for a guess. Taking a seat only at a run's first call would let that call wait behind guesses.
 So among more than three quotas, a run starts with seats in those that a fifth of its program's runs have used, and the reserve for new runs covers the rest.
+
+| `benchmarks/stress/many_quotas.py`, single runs | A median run under 50 quotas; it takes 8.9 s under one |
+|---|---|
+| A seat in every quota | 40.8 s |
+| A seat only from the first call | 10.0 s |
+| Seats by program, counting its runs from the first that came to that quota | 18.5 s, since each first use seated the next few runs |
+| **Seats by program, counting all its runs** | **9.6 s** |

@@ -7,6 +7,7 @@ from support.providers import Provider
 
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
+from lookahead.quota.patrons import Patrons
 
 from .test_refusals import play
 
@@ -41,3 +42,11 @@ def test_a_new_run_has_a_seat_in_the_quota_that_its_program_has_used():
         return fleet.hubs[0].counters["needed_waited"]
 
     assert play(scenario, Provider(latency=(1, 1)), limit=LIMIT) == 0
+
+
+def test_one_run_in_many_earns_its_program_no_seats():
+    patrons = Patrons()
+    for _ in range(10):
+        patrons.opened("program")
+    patrons.came("program")
+    assert not patrons.expects("program")

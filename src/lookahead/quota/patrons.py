@@ -15,16 +15,17 @@ class Patrons:
         self._counts: dict[str, tuple[float, float]] = {}  # By program: its runs, and those that came here.
 
     def opened(self, program: str) -> None:
-        if counts := self._counts.get(program):
-            share = 0.5 if counts[0] >= _REMEMBERED_RUNS else 1.0
-            self._counts[program] = share * counts[0] + 1, share * counts[1]
+        """A run has begun, whichever quotas it will use."""
+        runs, users = self._counts.pop(program, (0.0, 0.0))
+        share = 0.5 if runs >= _REMEMBERED_RUNS else 1.0
+        self._counts[program] = share * runs + 1, share * users
+        if len(self._counts) > _MOST_PROGRAMS:
+            del self._counts[next(iter(self._counts))]
 
     def came(self, program: str) -> None:
         """A run has made its first call under this quota."""
-        runs, users = self._counts.pop(program, (1.0, 0.0))
-        self._counts[program] = runs, users + 1
-        if len(self._counts) > _MOST_PROGRAMS:
-            del self._counts[next(iter(self._counts))]
+        if counts := self._counts.get(program):
+            self._counts[program] = counts[0], counts[1] + 1
 
     def expects(self, program: str) -> bool:
         runs, users = self._counts.get(program, (1.0, 0.0))
