@@ -15,6 +15,7 @@ from support.virtual import run_virtually
 
 from lookahead.core.job import Job
 from lookahead.gateway.host import Host
+from lookahead.gateway.moves import room_at_ease
 from lookahead.gateway.ownership import BEAT_SECONDS, Watch
 from lookahead.gateway.permits import LEAST, LEAST_GUESSING, ON_TRUST, Permits, Reading
 from lookahead.gateway.strain import Strain
@@ -237,6 +238,13 @@ def test_the_newest_runs_of_the_largest_team_are_the_first_to_stop_guessing():
             assert paused in (None, [attempt._pauses for attempt in gateway.attempts()])
 
     virtually(ration)(0, gateways=1)
+
+
+def test_a_slow_gateway_keeps_its_runs_when_most_others_are_slow_or_full_too():
+    fresh = Report("", None, {}, room=LEAST)
+    slow, full = fresh._replace(lag=0.3), fresh._replace(running=60, room=5)
+    assert room_at_ease([fresh, fresh, slow]) == 2 * LEAST
+    assert room_at_ease([fresh, slow, full]) == 0
 
 
 def after(permits, seconds, runs, pace=0.2, **load):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import heapq
 import logging
+from collections.abc import Sequence
 
 from lookahead.core.handover import Strays
 from lookahead.core.nodes import Revoke
@@ -14,6 +15,7 @@ from lookahead.gateway.host import Host
 from lookahead.gateway.peers import Peers
 from lookahead.gateway.permits import LEAST
 from lookahead.store.base import Kind
+from lookahead.store.members import Report
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
@@ -26,6 +28,15 @@ _WHEREABOUTS = f"""
         (SELECT max(number) FROM records WHERE run = id AND kind = {Kind.PLACE:d} AND key = '')
     FROM runs WHERE id = ANY (%b)
 """
+
+
+def room_at_ease(others: Sequence[Report]) -> int:
+    """Return how many runs of a slow gateway these others have ample room for.
+
+    That is none if most of them are slow or full too: the cause is then the load, to which moves would only add.
+    """
+    rooms = [other.room for other in others if not other.lag and 2 * other.room >= max(LEAST, other.running)]
+    return sum(rooms) if 2 * len(rooms) >= len(others) else 0
 
 
 class Moves:
@@ -70,8 +81,7 @@ class Moves:
             runs = len(self._host.owned)
             takers = [other.report for other in self._peers.takers() if not other.report.lag]
             if self._peers.lag.seconds:
-                # On shared cores, a gateway is also held up by the load of the others. Those have little room.
-                room = sum(other.room for other in takers if 2 * other.room >= max(LEAST, other.running))
+                room = room_at_ease([other.report for other in self._peers.takers()])
             else:
                 room = sum(min(other.room, (runs - other.running) // 2) for other in takers if other.running < runs)
             self._host.strain.is_slow = bool(self._peers.lag.seconds and room)
