@@ -87,7 +87,7 @@ class Desk:
         except asyncio.CancelledError:  # The client has hung up. A run that is being saved is still started at once.
             asyncio.get_running_loop().call_later(_LAST_TRY_SECONDS, submitting.cancel)
             raise
-        if run not in self._host.owned:
+        if run not in self._host.owned and not self._host.has_long_queue:
             self._peers.hurry()
         return new
 

@@ -37,6 +37,7 @@ ROOM_WAIT_SECONDS = 3.0  # Then the run is queued, in case another gateway can r
 RECONCILE_SECONDS = 5.0
 STANDBY_AFTER_SECONDS = 3.0  # A shorter run is not worth warming another runner for.
 _CLAIM_PAGE = 200
+_LONG_QUEUE = 8  # For each gateway.
 _FULL_SHARE = 0.75  # The rest of a full share is empty seats and the reserve.
 _HELD_BACK_SECONDS = 0.1  # Between looks at a queue whose runs the quotas cannot feed.
 _CLAIM_DUTY = 0.25  # With a very long queue, looking at it takes at most this share of the time.
@@ -137,6 +138,11 @@ class Host:
     def hear_queue(self, queued: int, gateways: int) -> None:
         self._queued, self._gateways = queued, max(1, gateways)
         self._work.set()
+
+    @property
+    def has_long_queue(self) -> bool:
+        """Whether every gateway knows of runs to claim, so that one more is no news."""
+        return self._queued > _LONG_QUEUE * self._gateways
 
     def expect_moved_runs(self, count: int) -> None:
         """Note that gateways with so many runs have just been lost or are leaving. Each beat says so anew."""
