@@ -272,6 +272,16 @@ def test_a_gateway_that_neither_the_store_nor_runners_hear_is_deposed_sooner(run
     assert next((step / 2 for step in range(60) if is_deposed(step)), None) == deposed_at
 
 
+def test_a_slot_that_is_held_for_a_lost_runner_is_not_reported_as_a_long_call():
+    quota = Quota(Limit(4))
+    quota.need("call", "run", 0.0)
+    quota.step(0.0)
+    quota.lose_sight("call")
+    assert (quota.demand(50.0).busy, quota.demand(50.0).longest_call) == (1, 0)
+    quota.release("call", 60.0)
+    assert (quota.demand(60.0).busy, quota.demand(60.0).longest_call) == (0, 0)
+
+
 def test_a_lost_gateways_share_waits_for_a_call_that_had_already_outlasted_the_stated_longest():
     world = World(0, slots=1, gateways=2, scripts=0)
     lost, other = world.gateways
