@@ -281,6 +281,11 @@ def test_waiting_guesses_keep_new_runs_from_a_full_core_but_not_from_an_idle_one
     assert after(Permits(), 120, 400, busy=busy, backlog=2.0).room(400) == pytest.approx(room, abs=1)
 
 
+def test_a_lull_is_seen_soon_after_the_first_calls_have_ended():
+    permits = after(Permits(), 15, 40, pace=0.4, busy=1.0, strain=0.9)
+    assert after(permits, 20, 40, pace=0.15).room(40) < 20
+
+
 def test_a_slow_store_never_raises_the_bound():
     permits = after(Permits(), 60, 100, busy=1.0, strain=0.9)
     bounds = [permits.most] + [after(permits, 1, 300, store_strain=1.0).most for _ in range(100)]

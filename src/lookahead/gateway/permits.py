@@ -96,7 +96,8 @@ class Permits:
         if reading.runs <= _FEW:
             self._usual_pace = _FIRST_PACE
             return False
-        self._usual_pace = _towards(self._usual_pace, self._pace, reading.seconds / _USUAL_SECONDS)
+        memory = _CARRYING_SECONDS if self._pace > self._usual_pace else _USUAL_SECONDS
+        self._usual_pace = _towards(self._usual_pace, self._pace, reading.seconds / memory)
         return self._pace + _NO_PACE < _LULL * self._usual_pace
 
     @staticmethod
