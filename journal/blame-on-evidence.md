@@ -21,6 +21,7 @@ A silent cut is worse to get wrong, so without a quota one in a small sample is 
 A cluster asks again for a blamed stream by replaying the run, as after a lost node. A local run parks, since its replay would print again.
 
 `lookahead bench --rate 1500 --seconds 60 --scale 0.25 --work 0 --failure-rate 0.01 --cut-rate 0.01`, on three busy cores, made 1,975 needed calls in 21 runs that filled 72% of the quota. None parked, resumed or was wrong.
+Nor did any of 31 runs with 2,957 calls at `--rate 3000 --seconds 50 --scale 0.15 --seed 1`. No larger load was run.
 
 ## Refusals that show no limit
 
