@@ -6,7 +6,6 @@ Such a wait is written once, as a generator. It yields a `Bell` to wait for, or 
 from __future__ import annotations
 
 import sys
-from functools import partial
 
 from lookahead.process.threads import pause
 
@@ -36,17 +35,12 @@ async def await_out(ticks: Iterator[Any]) -> None:
             if not (loop := loop or asyncio._get_running_loop()):
                 await sys.modules["trio"].sleep(_TICK)
             elif bell:
-                bell.call_back(loop, partial(_finish, rung := loop.create_future()))
-                await rung
+                bell.call_back(loop, (rung := asyncio.Event()).set)
+                await rung.wait()  # A bare future would be in no frame that `wakers` looks into.
             else:
                 await asyncio.sleep(_TICK)
     finally:
         ticks.close()  # type: ignore[attr-defined]
-
-
-def _finish(future: Any) -> None:
-    if not future.done():
-        future.set_result(None)
 
 
 def woke(steps: Steps, is_new: bool = False) -> None:
