@@ -1,0 +1,86 @@
+# Overload only queues
+
+On 66 machines, three minutes at the target's rate took a cluster from 50,000 finished runs an hour to 900, with no fault, and it did not recover
+([where the time went](where-the-time-goes.md)). `benchmarks/stress/collapse.py` and `goodput.py` show the same on nine cores: twelve gateways on three, each with 1,002 runner links.
+
+Three loops fed it. The limit on live runs doubled at each lull, and was infinite below a quarter of a core. A busy gateway accepted one connection in each turn of its loop.
+And late gateways knocked at each other until their backlogs were full, which read as death.
+
+All figures are single runs, on a machine that other work shared. The cure has not been tried on many machines.
+
+## What each change gains
+
+A model that stressed `9f26cc19` patched one loop at a time, under `collapse.py`. Its cap was a constant.
+
+| Change | Calls a second after the arrivals | Live gateways deposed | Links up |
+|---|---|---|---|
+| None | 37 | 33 | 35% |
+| A late gateway judges nobody | 60 | 16 | 44% |
+| Many connections a turn, and dead ones dropped | 79 | 13 | 100% |
+| A cap on live runs | 114 | 9 | 56% |
+| The cap and the connections | 152 | 2 | 100% |
+| All, with separate lines to the store | 146 | 0 | 100% |
+
+The parts of the real policy were switched off one at a time on the virtual clock of `tests/protocol/test_permits.py`, at three times what it can carry.
+
+| | The CPU is full: runs a second; most live | The store is full |
+|---|---|---|
+| No permits | 2.8; 888 and rising | 3.7; 1,777 and rising |
+| Only guesses are shed | 0.9; 1,593 and rising | 3.7; 1,777 and rising |
+| Only runs are bounded | 4.35; 64 | 4.14; 188 |
+| Both | 4.33; 66 | 4.15; 186 |
+
+So the bound does the work, and shedding guesses alone does harm. Shedding is there for the runs that need no permit, those of a lost gateway.
+When the provider became ten times slower for a minute, live runs went from 65 to 68. Without the rule on lulls they went to 612.
+
+These steps were taken on the real loads. Cheaper streams and a faster store landed meanwhile, so only neighbouring rows compare.
+
+| Step | Load | Before | After |
+|---|---|---|---|
+| No more runs on a full core while guesses wait for the quota | `goodput.py 30`: live runs | 962 and rising, with 5,970 guesses waiting | 380 to 440, with under 200 |
+| A slow gateway keeps its runs if most others are slow or full too | `collapse.py`, as the zone returns | All twelve handed over everything: 528 live runs fell to 144, and 18 calls a second | No move, and 138 calls a second |
+| A slot that is held for a lost runner is no "longest call" | `collapse.py`: the lost shares are freed after | 94 s | Under 90 s |
+| The last two together | `collapse.py`: calls a second after, over before | 157 of 188, which fails | 178 of 173 |
+| Full strain is 80 ms and not 50, and a submit to a long queue hurries no beat | `goodput.py 30`: runs a second | 10.2, of 12.0 at best | 12.4, of 12.5 at best |
+
+The limit on verdicts, the longer patience with a late gateway, the spread of reconnections and the runners' free memory have tests, but no load measured them alone.
+
+## The loads now
+
+| Load | At `9f26cc19` | Now |
+|---|---|---|
+| `goodput.py`: runs a second, of 10, 15 and 30 offered | 10.2, 9.0 and 1.2 | 10.8, 12.5 and 12.4, each from its own invocation, and the first from before the last change |
+| The same, at 30: live runs; live gateways deposed | 2,020 and rising; 20 | 483 to 532 from 40 s on; none |
+| `collapse.py`: calls a second before the fault, and after the arrivals | 95 to 155, and 37 | 173 and 178, before the last three changes |
+
+No real load was watched until its queue was empty. That the cluster drains is shown on the virtual clock.
+
+## What failed
+
+- **A bound that follows lateness alone.** A run is cheap until its first call ends, so any lull let in hundreds. The bound now rests on the runs carried, and on their pace.
+- **Judging a lull by all calls a second.** On paper, a gateway with few runs then stays in a lull for good. The pace is for each run.
+- **The median of the timers' lateness.** It read 0.1 of full strain on a saturated core, since lateness comes in bursts. The mean without the worst is used.
+- **A usual pace that rose as slowly as it fell.** The load's model server, which accepts one connection a turn, is near its limit at 200 calls a second. In two loads its calls in flight halved at about 45 s,
+  and nearly no guess started afterwards. The lull went unseen so early, and 535 live runs became 775. Offers of 15 and 30 runs a second finished 6.6 and 7.7, where 10 finished 10.8.
+  The usual pace now rises in 10 s. That stall did not recur, so the gain is shown only by a test. Guesses are still slow to return after one.
+- **Bounding waiting guesses everywhere.** A run with no guesses would then queue behind others' guesses on an idle cluster, and be slower than under Python. So they count only on a full core.
+  A cluster that is bound by its quota alone still lets in runs until needed calls fill it.
+- **A thread that beats for a late gateway** was not built. It needs another connection, and permits keep the loop's turns short. The beat still shares the event loop.
+
+## Why runs parked
+
+- **A side effect was on its way when its gateway was frozen and then killed.** Nobody can know its outcome, so the park is right. The load loses a zone, and one or two runs are in that state.
+- **A side effect timed out while it connected,** when other work starved the load's model server. It was blamed on guesses and parked, though nothing had been sent, and went on 2 s later. Such a call now goes again in place.
+
+## A lost zone
+
+`zone_loss.py` freezes the primary's zone under 228 runs, on six gateways. A run's loss is the most that one call took beyond its own time.
+
+| The zone had a run's | Runs | Median | 90% | 99% |
+|---|---|---|---|---|
+| Gateway alone | 39 | 0.6 s | 16.5 s | 26.1 s |
+| Runner | 61 | 9.3 s | 16.0 s | 22.1 s |
+| Neither | 86 | 0.3 s | 1.7 s | 2.9 s |
+
+The aims of 10 s and 2 s are missed. The failover took 3.4 s, in which no result can be saved. The zone's runs were all adopted or placed 12 s after the loss, most within 6 s.
+The rest is calls that died with their sender and were made again, which take up to 39 s here.
