@@ -21,6 +21,7 @@ ALONE = {
     "resume/check.py": f"--only calm {shlex.quote(str(BENCHMARKS))}/resume/batch1/aiohttp_effects.py",
     "speedup.py": "--scale 0.01 --work 0.01 majority_vote",
     "tool_calls.py": "--rows 100 counter",
+    "wide.py": "--clients threads --widths 5 --rounds 1",
 }
 WITH_NODES_OF_THEIR_OWN = {
     "aged_store.py": "--rate 3600 --writers 1 --seconds 4 --life 1 --seal 1 --keep 2 --aged 10",
@@ -32,6 +33,7 @@ WITH_NODES_OF_THEIR_OWN = {
     "large_folder.py": "1",
     "lost_time.py": "--scripts 2 --calls 4 --seconds 0.2",
     "store_load.py": "--rate 100 --writers 1 --seconds 2 --runs 5",
+    "store_locks.py": "--gateways 4 --overloaded 1 --runs 5 --commit-ms 10 --seconds 2",
     "teams.py": "--teams 8 --rows 20 --runners 2 --places 8 --seconds 2 --latency 0.3",
 }
 ON_A_CLUSTER = {
@@ -46,6 +48,7 @@ ELSEWHERE = {
     "frameworks/run.py": "tests/frameworks uses it",
     "local_work_script.py": "local_work.py runs it",
     "timing.py": "the others use it",
+    "wide_script.py": "wide.py runs it",
 }
 
 
