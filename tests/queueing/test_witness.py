@@ -74,3 +74,14 @@ def test_the_notes_and_requests_of_a_replay_do_not_clear_a_suspect():
 
 def test_a_script_that_was_waiting_for_a_call_is_no_suspect():
     assert attempt(Crashes(), 3, waiting=True)[0].suspicions == 0
+
+
+@pytest.mark.parametrize(("steps_since", "is_killer"), [(0, True), (1, False)])
+def test_a_record_that_has_grown_since_the_first_death_clears_a_suspect_at_any_gateway(steps_since, is_killer):
+    def dies_as_it_starts(crashes, steps):
+        witness = Witness(Program(), crashes)
+        witness.resume_from(trail.encode(trail.End(number, trail.RERUN)) for number in range(steps))
+        return witness.after_death(crashes, time.monotonic(), 1)
+
+    crashes, _ = dies_as_it_starts(Crashes(), 2)
+    assert dies_as_it_starts(crashes, 2 + steps_since)[1] is is_killer

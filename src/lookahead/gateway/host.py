@@ -359,7 +359,7 @@ class Host:
             await attempt.answered()
             await self._queue.release([(run, epoch)])
             return False
-        crashes = owned.claim.crashes
+        crashes = owned.claim.crashes._replace(suspicions=witness.suspicions)
         crashes = crashes._replace(
             strikes=crashes.strikes + cut.strikes, total=crashes.total + bool(cut.strikes), reason=cut.reason
         )

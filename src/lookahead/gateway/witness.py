@@ -1,9 +1,9 @@
 """Watches one attempt's messages, to learn about its program, and to tell whether it killed its runner. No I/O.
 
 When a runner dies, a script that was waiting for a call, or was asleep, cannot have done it. The others become
-suspects, and start again apart from each other.
- A suspect is cleared when it gets further than before. It is set aside if a second runner
-dies with it at the same point, and with no other suspect. Those that were together again are next kept strictly apart.
+suspects, and start again apart from each other. A suspect is cleared when it gets further than before. It is set aside
+if a second runner dies with it at the same point, and with no other suspect. Those that were together again are next
+kept strictly apart.
 """
 
 from __future__ import annotations
@@ -34,12 +34,14 @@ class Witness:
         self._awaited: str | None = None  # The last call that it asked the gateway to send.
         self._answered = 0.0
         self._rested = -math.inf  # When its runner last saw it asleep, unless it has stirred since.
-        self.steps, self._progress = Steps(), 0
+        self.steps, self._progress, self._steps_at_death = Steps(), 0, crashes.steps
         self._early: set[str] = set()  # Calls that it has the answer to, and has not asked for yet.
 
     def resume_from(self, entries: Iterable[bytes]) -> None:
         self.steps.add(entries)
         self._progress = self.steps.progress
+        if self._progress > self._steps_at_death:  # It has got further since, under a gateway that may have been lost.
+            self._first_news = -math.inf
 
     def heard(self, message: Any) -> bool:
         """Whether this clears it of suspicion. A trail's entries go to `steps` first."""
@@ -78,6 +80,7 @@ class Witness:
     def after_death(self, crashes: Crashes, died: float, suspects: int) -> tuple[Crashes, bool]:
         """The runner died at that time, having last counted so many suspects. Says too whether to set the run aside."""
         suspicions = 0 if self._got_further(died) else self.suspicions
+        crashes = crashes._replace(steps=self.steps.progress)
         if self._answered > died or self._rested > died - _REST_SECONDS:
             return crashes._replace(suspicions=suspicions), False
         if not suspicions or self._reads != self._died_after or not suspects:

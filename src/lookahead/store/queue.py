@@ -62,6 +62,7 @@ class Crashes(NamedTuple):
     reason: str = ""
     suspicions: int = 0  # Runners that died with it at one point, while it waited for no call: see `gateway.witness`.
     reads: int = 0  # That point, as a count of calls.
+    steps: int = 0  # How far its record went when the last of those runners died.
 
 
 class Claim(NamedTuple):
