@@ -53,6 +53,9 @@ The limit on verdicts, the longer patience with a late gateway, the spread of re
 | The same, at 30: live runs; live gateways deposed | 2,020 and rising; 20 | 483 to 532 from 40 s on; none |
 | `collapse.py`: calls a second before the fault, and after the arrivals | 95 to 155, and 37 | 173 and 178, before the last three changes |
 
+**The one run of `collapse.py` with all changes failed:** 194 calls a second before the fault, and 75 after. The machine's load average had risen to 130, and from 110 s the gateways got 2.3 to 2.7 of their three cores.
+That is the likely cause, but no quiet run has confirmed it. No live gateway was deposed, and live runs stayed between 797 and 866. About 20 runs parked for a moment at side effects that were blamed on guesses.
+
 No real load was watched until its queue was empty. That the cluster drains is shown on the virtual clock.
 
 ## What failed
@@ -70,7 +73,7 @@ No real load was watched until its queue was empty. That the cluster drains is s
 ## Why runs parked
 
 - **A side effect was on its way when its gateway was frozen and then killed.** Nobody can know its outcome, so the park is right. The load loses a zone, and one or two runs are in that state.
-- **A side effect timed out while it connected,** when other work starved the load's model server. It was blamed on guesses and parked, though nothing had been sent, and went on 2 s later. Such a call now goes again in place.
+- **A side effect timed out while it connected,** when other work starved the load's model server. It was blamed on guesses and parked, though nothing had been sent, and went on 2 s later. Such a call now goes again in place, but the last load still had such parks.
 
 ## A lost zone
 
@@ -82,5 +85,8 @@ No real load was watched until its queue was empty. That the cluster drains is s
 | Runner | 61 | 9.3 s | 16.0 s | 22.1 s |
 | Neither | 86 | 0.3 s | 1.7 s | 2.9 s |
 
-The aims of 10 s and 2 s are missed. The failover took 3.4 s, in which no result can be saved. The zone's runs were all adopted or placed 12 s after the loss, most within 6 s.
+With all changes, but at a load average of 170, the 99% were 26.5, 30.0 and 6.3 s. They were 8.2 s even before the loss.
+Reading many records in one statement had landed by then. Under `collapse.py`, 119 scripts were adopted within 10 s of the loss, against 34 before.
+
+The aims of 10 s and 2 s are missed. In the first run, the failover took 3.4 s, in which no result can be saved. The zone's runs were all adopted or placed 12 s after the loss, most within 6 s.
 The rest is calls that died with their sender and were made again, which take up to 39 s here.
