@@ -19,6 +19,7 @@ from lookahead.core.handover import Adopt, Release
 from lookahead.core.messages import (
     Awaited,
     Call,
+    Early,
     Exit,
     Granted,
     Guess,
@@ -214,7 +215,7 @@ class World:
     def to_script(self, message):
         if type(message) is Park:
             self.stopped.done() or self.stopped.set_result(message)
-        elif type(message) is not Awaited:
+        elif type(message) not in (Awaited, Early):
             self.inbox["" if type(message) is TrailKept else message.key].put_nowait(message)
 
     # The script.
