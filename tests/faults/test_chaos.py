@@ -21,8 +21,8 @@ BUGS = {
         "gateway/recorder.py",
         "class Recorder:",
         "def _at_once(save):\n"
-        "    def part(self, part, effect, whole, then, *rest):\n"
-        "        save(self, part, effect, whole, None, *rest)\n"
+        "    def part(self, part, effect, whole, then, *rest, **more):\n"
+        "        save(self, part, effect, whole, None, *rest, **more)\n"
         "        then and asyncio.get_running_loop().call_soon(then)\n"
         "    return part\n\n"
         "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"
@@ -31,9 +31,9 @@ BUGS = {
         "saved",
     ),
     "no fencing": (
-        "store/migrations/postgres/130_shelves.sql",
-        "epoch = b.epoch AND state IN ('running', 'finished', 'parked')",
-        "true",
+        "store/migrations/postgres/360_no_lock_queues.sql",
+        "FROM writable_runs WHERE id = b.id AND epoch = b.epoch",
+        "FROM runs WHERE id = b.id",
         USURPED,
         "effects",
     ),

@@ -144,3 +144,17 @@ async def test_a_statement_that_timed_out_on_a_lock_keeps_its_connection(a, hold
     await until(lambda: complaints)
     holder.commit()
     assert await waiting == [(before,)]
+
+
+async def test_statements_that_wait_for_a_lock_on_every_connection_hold_up_no_deposal(a, b, holder):
+    """The lock may be a paused gateway's, which only its deposal frees."""
+    hold(holder)
+    cancels = asyncio.gather(b.queue.cancel("held"), b.queue.cancel("held"), b.queue.cancel_all("running", None, None))
+    waits = "SELECT FROM pg_locks WHERE NOT granted AND cardinality(pg_blocking_pids(pid)) > 0"
+    await until(lambda: b.primary.for_runs.empty() and len(holder.execute(waits).fetchall()) >= 3)
+    deposal = asyncio.create_task(b.members.depose("a", 1, dead=False))
+    await until(deposal.done)
+    assert await a.queue.owned() == {} and not cancels.done()
+    holder.commit()
+    await cancels
+    assert (await a.run("held")).state == "cancelled"

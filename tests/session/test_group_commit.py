@@ -98,6 +98,35 @@ def test_a_slow_store_makes_rows_old_and_a_locked_run_does_not():
 
 
 @pytest.mark.quick
+def test_a_large_draft_that_was_postponed_still_goes_in_pieces(monkeypatch):
+    monkeypatch.setattr(saver, "_MOST_BYTES", 10)
+    writes = []
+
+    def add(group, run, keys):
+        (draft := group.draft(run, 1)).rows.extend(Row(Kind.RESULT, key, 0, bytes(10)) for key in keys)
+        draft.size = 10 * len(keys)
+
+    class Store:
+        async def write(self, batches):
+            writes.append("".join(row.key for batch in batches for row in batch.rows))
+            if len(writes) == 1:
+                add(self.group, "slow", "s")
+                raise Postponed({"large"}, ())
+            if len(writes) == 2:
+                add(self.group, "small", "z")
+                await asyncio.sleep(1)
+            return ()
+
+    async def main():
+        Store.group = saver.Saver(Store(), Counter())
+        add(Store.group, "large", "abc")
+        await asyncio.sleep(2)
+
+    run_virtually(main())
+    assert writes == ["a", "s", "a", "b", "c", "z"]
+
+
+@pytest.mark.quick
 async def test_a_slow_write_holds_up_only_its_own_run():
     writes, slow = [], asyncio.Event()
 

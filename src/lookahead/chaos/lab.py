@@ -114,7 +114,7 @@ class Lab(Operator):
     def heartbeats_stalled(self) -> Iterator[None]:
         """Gateways can save, but can neither beat nor look for runs that have lost their owner."""
         with self._connect(_STORE_SECONDS) as primary:
-            primary.execute("LOCK TABLE lookahead.gateways")
+            primary.execute("LOCK TABLE lookahead.gateways IN EXCLUSIVE MODE")
             yield
 
     def hold_up_review(self, gateway: str) -> bool:

@@ -185,8 +185,9 @@ class Saver:
         batches = [Batch(*key, it.rows, it.forget, it.ending, may_postpone=True) for key, it in drafts.items()]
         fenced: set[Attempt] = set()
         locked: set[str] = set()
+        fit_together = len(batches) > 1 and sum(it.size for it in drafts.values()) <= _MOST_BYTES
         try:
-            for write in [batches] if len(batches) > 1 else ([piece] for piece in _pieces(batches[0])):
+            for write in [batches] if fit_together else ([piece] for batch in batches for piece in _pieces(batch)):
                 await self._write_or_refuse(write, fenced, locked)
         finally:
             ended = {run for run, _ in drafts} - locked

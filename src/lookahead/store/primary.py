@@ -56,6 +56,10 @@ Pool = asyncio.LifoQueue[Link | None]
 """The connections that are idle, and a None for each one that may yet be opened."""
 
 
+class _Locked(Exception):
+    """A statement has waited too long for a lock. Other lanes get its connection first, since one may free the lock."""
+
+
 def new_pool(size: int) -> Pool:
     pool = Pool()
     for _ in range(size):
@@ -214,7 +218,9 @@ class Lane:
         while True:
             try:
                 async with self._turns:
-                    return await self._try(statement, values, barrier)
+                    while True:
+                        with contextlib.suppress(_Locked):
+                            return await self._try(statement, values, barrier)
             except _DAMAGE as error:  # Other statements go on meanwhile, and this one waits for another primary.
                 if not awaits_repair:
                     raise
@@ -260,7 +266,9 @@ class Lane:
                         # New connections would only add to the server's load. It is left if it cannot commit.
                         self._primary.complain(f"trying the store again after: {_first_line(error)}")
                         await link.confirm(seconds)
-                        continue
+                        if seconds > self._seconds:  # It would lose the patience that a slow disk needs.
+                            continue
+                        raise _Locked from error
                     if seconds > self._seconds:
                         await link.execute(_CONFIGURE, None, self._seconds)
                     return rows

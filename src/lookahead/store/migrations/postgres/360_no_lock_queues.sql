@@ -21,6 +21,7 @@ CREATE TRIGGER term_of_claimed BEFORE UPDATE OF state ON runs FOR EACH ROW
 
 -- Queues the runs whose owner is not live, or has been deposed since it took them. A locked one is left for next time.
 CREATE OR REPLACE FUNCTION sweep() RETURNS void LANGUAGE sql AS $$
+    LOCK gateways IN ROW SHARE MODE;  -- It holds up nobody. By it, `lookahead chaos` stalls sweeps and not saves.
     WITH lost AS MATERIALIZED (
         SELECT id, epoch FROM runs LEFT JOIN gateways ON boot = owners[epoch] AND gateways.state = 'live'
         WHERE runs.state = 'running' AND owners[epoch] IS NOT NULL AND (boot IS NULL OR term > owner_term)
