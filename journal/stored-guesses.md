@@ -66,3 +66,27 @@ The drivers in `benchmarks/frameworks`, at their defaults, with 12 inputs and ca
 | `openai_responses_previous` | 24 | 25.3 s | 3.5 s | 2.8 s |
 
 No call was wasted. The cluster's time is that of a second submit, with a warm runner.
+
+## A second look
+
+A model that had not written this ran the OpenAI SDK against a mock that refuses a follow-up to a deleted answer, and retrieved every used id at the end.
+
+| Tried | Used answers deleted | Unused ones left |
+|---|---|---|
+| Four runs on two gateways, 80 answers: a rolling restart, a killed or paused runner, a killed store node | 0 | 0 |
+| The same, with a gateway paused for 9 s, twice | 0 | 1 each time |
+| The same, with a gateway killed while unstreamed calls were in flight | 0 | 14 |
+| A rotated secret with 12 entries in the ledger; a cancel and a retry | 0 | 0 |
+| A restored backup whose 12 entries had been used since | 0 | 0 |
+| Two teams and the operator with one key. Only the owner's run deleted its entry. | 0 | 0 |
+| Three local runs at once, of which two are killed or interrupted, then resumed or retried: 6 rounds | 0 | 2, after one Ctrl-C |
+| 16 shapes of script, such as tools, pools, forks and abandoned streams, locally and on a cluster | 0 | 0 |
+
+Three things broke.
+
+- **A caching proxy gives equal requests one id.** A run's unused guess so deleted the answer that another run had used. An answer that a cache says it holds, by a hit or a miss, is now left.
+  Sparing only hits would still let a retry get the id of its first try's deleted guess. The price is that guesses stay behind a proxy that says `MISS` to everything. A silent cache remains a known issue.
+- **A key in the query was no part of the creditor.** A run with another key sent the deletion and got a 404, which would end an older debt. Those keys now count.
+- **One answer that was always refused kept all later ones stored,** since it was always tried first. The order is now random.
+
+`test_a_prefetch_tool_leaves_nothing_stored_either` could pass with nothing sent. It now waits for the stored guess.

@@ -91,6 +91,23 @@ def test_a_resume_deletes_the_guesses_of_a_killed_local_run(provider, scripts, p
     assert prompts_stored(provider) == ["a", "b"]
 
 
+@pytest.mark.parametrize(
+    "says_so", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+def test_an_answer_that_a_cache_has_given_to_another_run_stays(provider, says_so):
+    def answer(request, ask_provider=provider.answer):
+        if request.command == "DELETE":
+            return ask_provider(request)
+        headers = {"cf-aig-cache-status": "HIT" if cache else "MISS"} if says_so else {}
+        cache[:] = cache or [ask_provider(request)]
+        return request.reply(cache[0], **headers)
+
+    cache, provider.answer = [], answer
+    provider.awaits = lambda: len(provider.prompts()) == 2
+    assert "unused_0" in provider.run("print(ask('unused', '/v1/responses'))").stdout
+    assert provider.run(FAILING).code == 1 and provider.stored == {"unused_0"}
+
+
 def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_gateway(provider, start_cluster):
     cluster = start_cluster("--runners=1", "--gateways=1")
 

@@ -5,10 +5,11 @@ from __future__ import annotations
 import contextlib
 import re
 from collections.abc import Callable, Iterable
+from urllib.parse import parse_qsl
 
 from lookahead.core.callers import team_of
 from lookahead.core.identity import digest
-from lookahead.core.messages import Part, Request
+from lookahead.core.messages import Head, Part, Request
 from lookahead.dialects.reader import decoder
 from lookahead.transport import framing
 from lookahead.transport.digests import account_of, other_credentials
@@ -17,6 +18,7 @@ TIMEOUT = 5.0
 _TOKEN = re.compile(rb'"((?:[^"\\]|\\.)*+)(?:"(\s*:)?|\\?\Z)|[{}]', re.DOTALL)
 _ID = re.compile(rb'\s*"(\w[\w=:.~+-]{0,500})"')
 _HOLDERS = [b""], [b"", b"response"], [b"", b"interaction"]  # The answer is the document, or this field of an event.
+_CACHED = re.compile(r"cache(-status)?: (.*[ ,])?(hit|miss)$|cache-key: ", re.IGNORECASE)
 _MOST_READ = 1 << 20
 _BODY_HEADERS = frozenset({"content-length", "content-type", "content-encoding", "transfer-encoding", "expect"})
 
@@ -30,7 +32,7 @@ class IdFinder:
         self._text: bytes | None = None  # None unless the id is being looked for.
 
     def read(self, part: Part) -> None:
-        if part.head and part.head.status < 300:
+        if part.head and part.head.status < 300 and not _is_cached(part.head):
             self._text = b""
             self._decode = decoder(framing.header(part.head.headers, "content-encoding").lower())
         if self._text is None:
@@ -47,6 +49,11 @@ def id_in(parts: Iterable[Part]) -> str:
     for part in parts:
         finder.read(part)
     return finder.id
+
+
+def _is_cached(head: Head) -> bool:
+    """Whether a cache says that it holds the answer. Other calls may then have the same id, so it is not deleted."""
+    return any(_CACHED.search(f"{name}: {value}") for name, value in head.headers)
 
 
 def _own_id(text: bytes) -> str:
@@ -66,7 +73,9 @@ def _own_id(text: bytes) -> str:
 
 def creditor_of(run: str, request: Request) -> str:
     """Name those who can delete this request's answer: its team's requests to that route with these credentials."""
-    names = team_of(run), request.url.partition("?")[0], account_of(request), *other_credentials(request)
+    route, _, query = request.url.partition("?")
+    keys = [value for name, value in parse_qsl(query) if name.lower() in ("key", "token")]
+    names = team_of(run), route, account_of(request), *other_credentials(request), *keys
     return digest(*(name.encode(errors="replace") for name in names))
 
 
