@@ -81,12 +81,53 @@ def test_guesses_leave_a_quarter_of_what_the_headers_state(name, each):
     assert len(fill(congestion, 200)) == 75
 
 
+class Strays:
+    """Works out from the events alone which refusals may leave the other guesses going."""
+
+    def __init__(self):
+        self.levels, self._refused, self._counted = [], set(), []  # A call is its place among those that were sent.
+        self._trouble, self._are_shown = None, False
+
+    def stopped(self, call, level):
+        self._trouble, self._are_shown = self._trouble or (call, level, len(self._refused)), False
+
+    def is_calm(self):
+        """Strays are shown by 8 later calls that were taken with as many at once, and by 4 for each refusal."""
+        if self._trouble:
+            (first, level, before), self._trouble = self._trouble, None
+            later = range(first + 1, len(self.levels))
+            taken = sum(self.levels[call] >= 0.9 * level and call not in self._refused for call in later)
+            self._are_shown = taken >= max(8, 4 * (len(self._refused) - before))
+
+    def binds(self, call, wait):
+        if self._are_shown and wait <= 2:
+            self._counted = [*self._counted[-7:], call]
+        if binds := not self._are_shown or wait > 2 or sum(abs(call - it) < 8 for it in self._counted) >= 4:
+            self.stopped(call, self.levels[call])
+        self._refused.add(call)
+        return binds
+
+
+@pytest.mark.parametrize(("others", "wait", "goes_on"), [(0, 2, True), (2, 2, True), (3, 2, False), (0, 2.1, False)])
+def test_after_stray_refusals_only_a_few_brief_ones_leave_guesses_going(others, wait, goes_on):
+    congestion = Congestion()
+    calls = fill(congestion, 0, 40)
+    refuse(congestion, calls[20:21], 0.01, retry_after=1)
+    assert not fill(congestion, 1) and len(calls := fill(congestion, 1.01, 40)) == 40
+    refuse(congestion, calls[: others + 1], 2, wait)
+    assert bool(fill(congestion, 1.99 + wait, 1)) == goes_on
+
+
+@pytest.mark.parametrize("longest_wait", [2, 3])
 @pytest.mark.parametrize("seed", range(30))
-def test_under_any_schedule_retry_after_is_obeyed_and_calm_comes_back(seed):
-    dice, congestion = random.Random(seed), Congestion()
+def test_under_any_schedule_retry_after_is_obeyed_and_calm_comes_back(seed, longest_wait):
+    dice, congestion, strays = random.Random(seed), Congestion(), Strays()
     now, quiet_until, flying, alarms = 0.0, 0.0, {}, 0
-    for number in range(1500):
-        now += dice.expovariate(20)
+    for _ in range(1500):
+        now, number = now + dice.expovariate(20), len(strays.levels)
+        congestion.wake_at(now)
+        if congestion.phase is Phase.CALM:
+            strays.is_calm()
         roll, run = dice.random(), f"run{dice.randrange(4)}"
         call = dice.choice(list(flying)) if flying else None
         if roll < 0.4:
@@ -94,23 +135,27 @@ def test_under_any_schedule_retry_after_is_obeyed_and_calm_comes_back(seed):
                 assert now >= quiet_until
                 congestion.sent(number, run, now, guess := True, 10)
                 flying[number] = guess
+                strays.levels.append(len(flying))
             else:
                 assert congestion.wake_at(now) > now
         elif roll < 0.55 or call is None:
             congestion.relied_on(run, now, dice.uniform(0, 10))
             congestion.sent(number, run, now, False, 10)
             flying[number] = False
+            strays.levels.append(len(flying))
         elif roll < 0.6 and flying[call]:
             congestion.promoted(call)
             flying[call] = False
         elif roll < 0.61:
-            refuse(congestion, [call], now, wait := dice.uniform(0, 2))
-            if not (congestion._has_strays and congestion.phase is Phase.CALM):  # Then it holds for its own call.
+            refuse(congestion, [call], now, wait := dice.uniform(0, longest_wait))
+            if strays.binds(call, wait):
                 quiet_until = max(quiet_until, now + wait)
+            assert (congestion.phase is Phase.STOPPED) == (quiet_until > now)
             del flying[call]
         elif roll < 0.615:
             alarms, wait = alarms + 1, dice.uniform(0.1, 2)
             congestion.hear("a", {"b": Signal(alarms, wait, dice.random() < 0.5)}, now)
+            strays.stopped(number - 1, len(flying))
             quiet_until = max(quiet_until, now + wait)
         else:
             answer(congestion, [call], now)

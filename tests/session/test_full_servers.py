@@ -81,8 +81,8 @@ class Crawl:
             self._kept.add(message.key)
         self._is_parked |= type(message) is Park
 
-    def guess(self, items):
-        self.session.receive(Plan(tuple(Guess(f"{n}.0l.0.0", SEARCH, self._get(n), 1.0) for n in items), {}, ()))
+    def guess(self, items, odds=1.0, key="{}.0l.0.0"):
+        self.session.receive(Plan(tuple(Guess(key.format(n), SEARCH, self._get(n), odds) for n in items), {}, ()))
 
     def _get(self, item):
         return Request("GET", f"http://site/item/{item}", (), b"")
@@ -93,8 +93,9 @@ class Crawl:
             await asyncio.sleep(0.005)
         return self._parts.get(need.key)
 
-    async def read(self, item):
-        parts = await self._result(Need(f"{item}.0l.0.0", SEARCH, self._get(item)))
+    async def read(self, item, headers=(), track=()):
+        request = self._get(item)._replace(headers=headers)
+        parts = await self._result(Need(f"{item}.0l.0.0", SEARCH, request, track=track))
         check_invariants(self.session)
         body = b"".join(part.data for part in parts)
         return (gzip.decompress(body) if parts[0].head.headers else body).decode()
@@ -183,6 +184,17 @@ def test_a_lone_stand_in_that_looks_like_an_answer_is_noticed():
     assert crawl(Site(prose, lambda n: prose("stale"), slots=11, delay=0.7))[0] == list(map(prose, range(12)))
 
 
+@pytest.mark.xfail(strict=True, reason="only an answer that came alone settles a doubt")
+def test_a_false_alarm_does_not_wait_for_unused_lookups():
+    async def scenario(fleet):
+        run, began = Crawl(fleet), time.monotonic()
+        asyncio.get_running_loop().call_later(0.02, run.guess, [1, 2], 0.5)
+        await run.read(0)
+        return time.monotonic() - began
+
+    assert play(scenario, Uneven(lambda n: "The room is busy", others=10)) < 0.7 * 1.05
+
+
 def orders(site):
     async def scenario(fleet):
         run, got = Crawl(fleet), []
@@ -213,6 +225,79 @@ def test_a_side_effect_waits_for_its_runs_lookups(failure, most):
 @FAILURES
 def test_a_side_effect_that_cannot_wait_so_long_parks_if_it_fails(failure):
     assert orders(Uneven(prose, others=20, order=lambda site: failure if site.live > 3 else OK)) == ["parked"]
+
+
+def wait_of_order(guess, gained=(), track=()):
+    """Return for how long a side effect is kept back beside the slow lookups that `guess` starts."""
+
+    class Quick(Site):
+        def seconds(self, key):
+            return 0.2 if int(key.partition(".")[0]) < 50 else 60
+
+    async def scenario(fleet):
+        (run := Crawl(fleet)).guess(gained)
+        await asyncio.sleep(5)
+        for item in gained:
+            await run.read(item, track=track and (*track, item))
+        guess(run)
+        await asyncio.sleep(0.1)
+        began = time.monotonic()
+        assert await run.order(0) == 200
+        return time.monotonic() - began
+
+    return play(scenario, Quick(PAGES["no word of load"][0], order=lambda _: OK))
+
+
+@pytest.mark.parametrize(
+    "guess",
+    [
+        lambda run: run.guess([50, 51], odds=0.9),
+        lambda run: run.guess([50, 51], key="{}.0.0.early"),
+        lambda run: (run.guess([50, 51]), run.session.receive(Plan((), {"50.0l.0.0": 0.5}, ("51.0l.0.0",)))),
+    ],
+    ids=["unsure", "copies", "sure no longer"],
+)
+def test_a_side_effect_spends_only_gained_time_on_lookups_that_may_go_unused(guess):
+    assert wait_of_order(guess) < 0.05
+    assert 0.6 < wait_of_order(guess, range(3)) < 0.7
+    assert wait_of_order(guess, range(3), track=(1,)) < 0.05, "calls in a fan gain their time only once"
+    assert wait_of_order(guess, range(40)) < 2.1
+
+
+@pytest.mark.xfail(strict=True, reason="the shadow takes a side effect to raise no error")
+def test_a_script_that_ends_at_a_side_effects_error_has_not_waited_for_later_lookups():
+    assert wait_of_order(lambda run: run.guess([50, 51])) < 0.05
+
+
+def test_a_long_loop_keeps_its_overlap_beside_side_effects():
+    async def scenario(fleet):
+        run, began = Crawl(fleet), time.monotonic()
+        run.guess(range(20))
+        for item in range(200):
+            await run.read(item)
+            run.guess([item + 20])
+            await run.order(item)
+        return time.monotonic() - began
+
+    site = Site(prose, latency=(0.5, 1.2), order=lambda _: OK)
+    assert play(scenario, site) < 200 / 20 * 1.2 + 2
+
+
+def test_a_lookup_in_doubt_goes_again_with_the_scripts_own_headers():
+    class Noting(Site):
+        def send(self, key, request, *args, **options):
+            self.headers[key] = request.headers
+            return super().send(key, request, *args, **options)
+
+    async def scenario(fleet):
+        (run := Crawl(fleet)).guess(range(12))
+        await asyncio.sleep(2)
+        return [await run.read(item, (("traceparent", "own"),)) for item in range(12)]
+
+    pages = PAGES["no word of load"]
+    site = Noting(*pages, slots=11, headers={})
+    assert play(scenario, site) == [pages[0](item) for item in range(12)]
+    assert {site.headers[key] for key in site.log[12:]} == {(("traceparent", "own"),)}
 
 
 @FAILURES

@@ -70,8 +70,8 @@ def test_stray_refusals_delay_only_their_own_calls():
     async def scenario(fleet):
         return await (script := fleet.script("batch")).batch(120), script.errors
 
-    seconds, errors = play(scenario, Whimsical())
-    assert not errors and seconds < 6
+    seconds, errors = play(scenario, provider := Whimsical())
+    assert not errors and seconds < 6 and not provider.too_soon()
 
 
 def test_a_lone_run_tries_whether_one_early_refusal_was_a_limit():

@@ -132,7 +132,11 @@ class Retries:
             return None
         if flight.verdict is Verdict.REFUSED:
             self._refusals += _BILLED_REFUSAL if flight.status < 400 else 1
-            return 0.0 if self._refusals <= _MOST_REFUSALS else None  # The congestion controller keeps it back.
+            if self._refusals > _MOST_REFUSALS:
+                return None
+            if flight.gate.quota.congestion.phase is Phase.CALM:  # It was taken for a stray, so no guess is stopped.
+                return flight.retry_after or _FIRST_WAIT * self._refusals
+            return 0.0  # The congestion controller keeps it back.
         if self._has_own_error(flight):
             return None
         self._failures += 1

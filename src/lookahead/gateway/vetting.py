@@ -86,6 +86,11 @@ class Vetting:
     def is_refuted(self) -> bool:
         return self._answer is not None and self._likeness.is_refuted(self._answer)
 
+    def reached(self, request: Request | None) -> None:
+        """If it has to go again now, it goes with the script's own headers, and not the shadow's."""
+        if self.request and request:
+            self.request = request
+
     def arrived(self, flight: Flight, request: Request, credit: float) -> bool:
         """Note a whole answer. Its run can spare `credit` seconds. Returns whether it shows up an earlier one."""
         assert flight.host

@@ -31,6 +31,9 @@ class Evidence:
         failures, calls = self._count(crowd, float("inf"))
         return failures < _COMMON * calls
 
+    def has_failed_beside_guesses(self) -> bool:
+        return self._count(1, float("inf"))[0] > 0
+
     def is_enough(self, crowd: int) -> bool:
         """Tell whether so many calls have ended in such a crowd that it is not worth waiting for more."""
         return self._count(_NEARLY * crowd, float("inf"))[1] >= _ENOUGH
