@@ -56,3 +56,33 @@ A 500 beside guesses looks like the server's own, so any rule that judges it aft
 
 This makes a needed call wait for guesses, so it is kept narrow: only the run's own lookups, only where no quota is declared, only until side effects have succeeded there among as many guesses, and only
 until the run is 2 s behind plain Python. With lookups of 4 s the wait ran out. The run then parked, or got all ten writes through if the script retried. Model calls are not waited for, since they take too long.
+
+## What a model that had not written it found
+
+**The wait could cost time that the run never had.** Beside wrong guesses, or the copies that follow an unmarked POST, a run lost 2 s. It also spent all that it had gained, since a side effect that always
+waits never learns that the server bears guesses. On a virtual clock, for loops of one lookup and one POST:
+
+| Lookups; how far ahead | No wait | Wait until 2 s behind |
+|---|---|---|
+| 300 of 0.5 to 1.2 s; all | 4.8 s | 8.2 s |
+| The same; 30 | 11.7 s | 16.4 s |
+| 60 of 2 to 6 s; 10 | 30.5 s | 37.7 s |
+
+A run's side effects now wait for 2 s in all, until one has failed beside guesses. So a long loop at a server that does fail when full can park, unless the script retries.
+They spend gained time, less what a fan has gained, which does not add up. With none gained they wait only for a lookup with odds of 1, which the script would have waited longer for.
+Spending gained time alone was rejected: a loop's first side effect has none, so a server's own 500 there would park a run that the last release finished.
+One case stays open. The shadow takes a side effect to raise no exception, so a script that dies of one may have waited for nothing.
+
+**False alarms cost more on uneven answers than the figures above say.** Virtual clock, 60 lookups with a median of 1 s, all answers right:
+
+| Answers; spread of the latency (sigma of its log) | In order | Not compared | Compared |
+|---|---|---|---|
+| Pages of very different sizes; 0.3, 0.8 | 68 s, 105 s | 3.5 s, 9.6 s | 6.0 s, 14.2 s |
+| 0 to 10 search results; 0.3, 0.8 | 68 s, 105 s | 3.5 s, 9.6 s | 7.3 s, 19.1 s |
+
+Each took one to three more requests, which go one by one after the others have ended. A shorter wait would let busy pages through, so it stays.
+
+**Two smaller faults.** A lookup in doubt went again with the shadow's headers after the script had reached it. And after stray refusals, a refused guess went again at once, before its `Retry-After`:
+11 times in 120 calls. The test of any schedule had been loosened for that rule, and now works out from the events alone which refusals must stop the guesses.
+
+The restart for a blamed stream worked on a real cluster with the openai SDK, for loud and silent cuts. No side effect was repeated, and a run that had printed or acted on the start parked.
