@@ -113,7 +113,9 @@ def test_after_stray_refusals_only_a_few_brief_ones_leave_guesses_going(others, 
     congestion = Congestion()
     calls = fill(congestion, 0, 40)
     refuse(congestion, calls[20:21], 0.01, retry_after=1)
-    assert not fill(congestion, 1) and len(calls := fill(congestion, 1.01, 40)) == 40
+    assert not fill(congestion, 1)
+    calls = fill(congestion, 1.01, 40)
+    assert len(calls) == 40
     refuse(congestion, calls[: others + 1], 2, wait)
     assert bool(fill(congestion, 1.99 + wait, 1)) == goes_on
 
