@@ -6,7 +6,7 @@ from lookahead import Client
 
 pytestmark = pytest.mark.clusters
 
-HEAD = "import contextlib, glob, os\nfrom pathlib import Path\n"
+HEAD = "import contextlib, glob, os, shutil\nfrom pathlib import Path\n"
 FILES = {
     ".gitignore": "data/\nout/\n*.csv\n.env\n*.log\n",
     **dict.fromkeys(["data/a.txt", "data/deep/b.txt", "out/old.json", "tables/.gitkeep", "tables/t.csv"], "x"),
@@ -36,6 +36,9 @@ def run(cluster, tmp_path):
         ("os.path.isdir('data') and os.listdir('data')", "data/**"),
         ("os.makedirs('data', exist_ok=True), os.listdir('data')", "data/**"),
         ("[name for _, _, names in os.walk('.') for name in names if name.endswith('.txt')]", "data/**"),
+        ("os.makedirs('data/deep'), os.listdir('data/deep')", "data/**"),
+        ("os.makedirs('data'), Path('data/own.md').touch(), glob.glob('data/*.txt')", "data/**"),
+        ("glob.glob('*/*.txt')", "data/**"),
         ("os.listdir('tables')", "tables/*.csv"),
         ("glob.glob('*.csv')", "*.csv"),
         ("with contextlib.suppress(OSError): open('top' + os.extsep + 'csv')", "top.csv"),
@@ -55,6 +58,33 @@ with contextlib.suppress(OSError): open(".env")
 print(Path("out/old.json").read_text(), glob.glob("prompts/*.md"), "s.py" in os.listdir())
 """
     assert run(source)[2][1:3] == (0, b"new ['prompts/p.md'] True\n")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.mkdir('out'), Path('out/new.json').touch(), glob.glob('out/*.json'), shutil.make_archive('a','tar','out')",
+        "os.makedirs('out/today'), os.listdir('out/today'), shutil.rmtree('out')",
+        "Path('tables/new.csv').touch(), os.listdir('tables')",
+        "os.mkdir('out')\nwith contextlib.suppress(FileNotFoundError): open('out/cached.json')",
+        "list(Path().rglob('*.md')), open('top.csv', 'w'), open('top' + '.csv', 'w')",
+        "import importlib.metadata\nimportlib.metadata.entry_points(), 'a'.endswith('.csv')",
+    ],
+)
+def test_a_script_that_looks_only_for_its_own_files_or_for_others_goes_on(run, source):
+    assert run(source)[2].code == 0
+
+
+@pytest.mark.xfail(strict=True, reason="These looks are not noticed, or are taken for a question about its own output.")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.mkdir('out'), os.path.isdir('data') and os.listdir('data')",
+        "from concurrent.futures import *\nProcessPoolExecutor(1).submit(glob.glob, 'data/*.txt').result()",
+    ],
+)
+def test_a_guarded_look_or_a_workers_parks(run, source):
+    assert run(source)[2].code == 75
 
 
 @pytest.mark.parametrize(("line", "count"), [("!/data/**", b"1\n"), ("/data/**", b"0\n"), ("data/", b"0\n")])

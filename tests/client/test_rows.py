@@ -126,6 +126,12 @@ def test_one_bare_unit_or_one_sum_is_refused(tmp_path, text):
         "T-100,question,2024-01-01\nT-101,question,2024-01-02",
         "東京\n大阪",
         "Oslo",
+        "1,Oslo,question\n2,Lima,answer",
+        "alice@example.com,Alice,user\nbob@example.com,Bob,admin",
+        "T-1,email,Cannot log in\nT-2,phone,Broken",
+        "https://example.com,Home\nhttps://example.org,All about our team",
+        "apple,3\nPear,4.5",
+        "Ann,unknown\nBo,34",
     ],
 )
 def test_a_first_row_that_may_be_data_is_not_dropped(tmp_path, text):
@@ -144,6 +150,14 @@ def test_a_first_row_that_may_be_data_is_not_dropped(tmp_path, text):
         "fruit\nApple\nPear",
         "Frage\nWas ist das?\nWer war da?",
         "Ort,Tage\nBonn,1\nKiel,2",
+        "Companies\nAcme\nInitech",
+        "keywords\nred shoes\nblue hats",
+        "firstName,lastName\nAnn,Lee\nBo,Ek",
+        "col1,col2\na,b\nc,d",
+        "Country,2020,2022\nNorway,1,2\nPeru,3,4",
+        "Name,1,2,3\nAnn,5,4,4\nBo,3,5,2",
+        "id,kind\n1,kind\n2,rude",
+        "Timestamp,What did you like?\n2024-01-01,The food was good.\n2024-01-02,All of it.",
         "0,1\nOslo,5\nLima,7",
         "Timestamp,What is your name?\n2024-01-01,Anna\n2024-01-02,Uwe",
     ],
@@ -173,6 +187,10 @@ def test_the_format_says_whether_there_is_a_header(tmp_path):
         ("r.txt", "cases:\n  - a\n"),
         ("r.txt", '[\n  {"q": 1},\n  {"q": 2}\n]'),
         ("r.txt", '["Oslo", "Lima"]'),
+        ("r.txt", '{"data": [{"q": 1}, {"q": 2}]}'),
+        ("r.txt", "[1, 2, 3]"),
+        ("r.txt", "[\n" + "1,\n" * 30 + "2\n]"),
+        ("r.txt", "[" + '{"q": 1},\n' * 30 + '{"q": 2}]'),
         ("r", '<?xml version="1.0"?>\n<rows/>'),
         ("r.txt", "| q | a |\n|---|---|\n| 1 | 2 |\n"),
     ],
@@ -196,6 +214,10 @@ def test_a_whole_document_is_not_run_as_rows(tmp_path, name, text):
 )
 def test_rows_with_some_structure_are_no_document(tmp_path, name, text):
     assert filled(tmp_path, name, text) == [[line] for line in text.splitlines()]
+
+
+def test_one_row_with_a_list_is_a_row_if_an_argument_names_a_plain_value(tmp_path):
+    assert filled(tmp_path, "r.jsonl", '{"order": 7, "items": [{"sku": 1}, {"sku": 2}]}', "{order}") == [["7"]]
 
 
 def test_what_python_writes_is_read_and_stored_as_valid_json(tmp_path):

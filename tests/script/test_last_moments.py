@@ -88,6 +88,18 @@ except BaseException as error:
     assert [line for line in lines if not line.startswith(" ")] == ["begun", *stops, "on"]
 
 
+@pytest.mark.xfail(strict=True, reason="A rotation during the stop is taken back, and the first new line may match.")
+@pytest.mark.parametrize(
+    ("handler", "next_line"),
+    [("logging.handlers.RotatingFileHandler('log', maxBytes=16, backupCount=9)", "on"), ("FileHandler('log')", "bye")],
+)
+def test_logs_have_both_a_stops_lines_and_the_next(attempts, handler, next_line):
+    stopped(attempts, f"log.addHandler({handler})" + CLEANS_UP.replace('"on"', repr(next_line)), "error")
+    attempts.finish()
+    lines = [line for path in attempts.cwd.glob("log*") for line in path.read_text().splitlines()]
+    assert sorted(lines) == sorted(["begun", "did 1", "bye", next_line, "did 2", "bye"])
+
+
 AS_EARLIER_RELEASES = "\nsys.modules['lookahead.script.files.cleanups'].CleanUp.may_be_stopping = False"
 
 

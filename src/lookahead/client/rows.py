@@ -92,7 +92,7 @@ def read(
             inputs = _read(itertools.chain(first, file), name, form or "lines", template, suffix == ".tsv")
     except OSError as error:
         raise UsageError(f"cannot read the rows in {path}: {error.strerror}") from None
-    if form == "jsonl" and len(inputs) == 1 and documents.holds_rows(json.loads(inputs[0].text)):
+    if form == "jsonl" and len(inputs) == 1 and documents.holds_rows(json.loads(inputs[0].text), _names_in(template)):
         raise UsageError(
             f"nothing was started, since the one line of {name} seems to hold a whole table: write a row on each line, "
             "as `jq -c '.[]'` or pandas' `to_json(orient='records', lines=True)` does. One run needs no --each"
