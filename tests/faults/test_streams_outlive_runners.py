@@ -30,6 +30,7 @@ for prompt in {prompts}:
         seen(word)
 """
 PRINT = "print(word, flush=True)"
+TO_FILE = "print(word, file=file, flush=True)"
 UNFORESEEN = pytest.mark.xfail(raises=AssertionError, reason="the runner has sent it, so it dies with the runner")
 
 
@@ -115,6 +116,21 @@ def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts
     start(model, prompts, "notify(word)")
     finish_after_runners_death(model)
     assert len(clustered.calls("notify")) == 3 and model.heard == prompts
+
+
+@pytest.mark.parametrize(
+    "opening", ["open({!r}, 'w')", "signal.signal(signal.SIGTERM, print) and 0 or open({!r}, 'a')"], ids=["w", "a"]
+)
+def test_a_line_that_writes_its_streams_to_an_open_shared_file_never_passes_for_safe(clustered, model, opening):
+    path = clustered.traces.with_name("answers.txt")
+    use = SCRIPT.replace('if prompt == "used":', "if word:")
+    script = use.format(url=f"http://127.0.0.1:{model.server_port}", prompts=["gathered", "used"], use=TO_FILE)
+    clustered.options = ["--sequential"]
+    clustered.start(f"import signal\nfile = {opening.format(str(path))}\n{script}")
+    wait_until(lambda: "used1.1" in str(clustered.seen()))
+    finish_after_runners_death(model)
+    assert path.read_text().split() == [f"{prompt}1.{number}" for prompt in model.heard for number in range(3)]
+    assert model.heard == ["gathered", "used"]
 
 
 def test_later_runs_learn_where_streams_are_gathered_and_where_they_are_printed(own_cluster, clustered, model):

@@ -62,8 +62,16 @@ class Habits:
         """Take what the script has printed or recorded. Any answer that it is reading may have caused an act."""
         places = {reading.place for reading in self._readings.values()} - self.unsafe
         if places and (isinstance(message, Output) or any(map(_is_act, message.entries))):
-            self.unsafe |= places
-            self.safe = tuple(place for place in self.safe if place not in places)
+            self._disprove(places)
+
+    def note_acted_on(self, key: str) -> None:
+        """Take it that the script acts on what it has been given of this answer, unless that is all of it."""
+        if reading := self._readings.get(key):
+            self._disprove({reading.place})
+
+    def _disprove(self, places: set[str]) -> None:
+        self.unsafe |= places
+        self.safe = tuple(place for place in self.safe if place not in places)
 
     def forget(self, key: str) -> None:
         self._readings.pop(key, None)
