@@ -54,3 +54,12 @@ reads what is left from that. Under TLS the bytes go through the connection's ow
 
 My first version took the end for a clean one only if data was left to send. Under TLS both loops accept the whole request before they notice a failure, so a refusal with no length still ended in an error.
 It is now clean whenever the error came from a write.
+
+## A second look
+
+A model that had not written this compared Python, the last release and this one, with requests, httpx, http.client and aiohttp. It tried a client for each request, a server that takes one connection at a time,
+resets in mid-answer after a large upload, and a handshake of 0.2 s. No answer differed from Python's. The last release timed out on three of the scripts for the first server.
+
+One loop had become slower: 20 times, a sleep and then a lookup on one session. Each lookup was guessed at the moment when the script came to it, and so connected anew. That made 20 connections where Python makes 1,
+and took 11.3 s against 7.1 s. A lookup that directly follows the script's present one and a sleep is no longer guessed, since that can gain only the script's own work in between.
+The loop then made 4 connections, as the last release did beside it. The machine was by then too crowded to time it. Letting the guess use its client's connection would need names on which the shadow and the script agree.

@@ -70,3 +70,13 @@ def test_a_call_on_both_sides_of_a_sleep_does_not_wait_for_itself():
     keys = ["a.0.0.0", "b.0.0.0", "a.0.0.0"]
     report = SimpleNamespace(reached=keys, pauses={1: (1.0, False)})
     assert Pace(0).too_soon(report, dict.fromkeys(keys, CALL), {}, (), 5) == {"b.0.0.0"}
+
+
+@pytest.mark.parametrize("between", [[], ["model.0.0.0"]])
+def test_a_lookup_behind_a_sleep_is_guessed_only_if_the_script_is_held_up_elsewhere(between):
+    """Such a guess connects anew, so one that gains nothing would cost a handshake."""
+    keys, pace = ["a.0w.0.0", *between, "b.0w.0.0"], Pace(0)
+    pace.reach_lookup(keys[0], CALL.line, 0)
+    pace.arrived(keys[0], b"", 1)
+    report = SimpleNamespace(reached=keys, pauses={len(keys) - 1: (1.0, False)})
+    assert bool(pace.too_soon(report, {keys[-1]: CALL}, {}, keys[:-1], 5)) == (not between)

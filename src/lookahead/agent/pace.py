@@ -152,7 +152,9 @@ class Pace:
                 call = guess.call if guess else chosen.get(key)
                 earliest, room = horizon.lookup(key, call.line if call else ""), room - 1
                 horizon.ended(*self._ends.get(key, _NOT_YET) if guess and guess.at >= earliest else _NOT_YET)
-                earliest = earliest if room >= 0 else inf
+                # The script itself comes to this one as soon as a guess could, and on its own client's connection.
+                is_next = pause and at == first > 0 and path[at - 1] == self._current
+                earliest = earliest if room >= 0 and not is_next else inf
             else:
                 earliest = models_from
                 if guess or (key in chosen and earliest <= now):
