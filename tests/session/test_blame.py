@@ -185,6 +185,30 @@ def test_a_side_effect_that_guesses_kept_from_connecting_goes_again(kind):
     assert (play(scenario, provider), [each.key for each in provider.log].count("order")) == (200, 1)
 
 
+@pytest.mark.parametrize("gateways", [1, 2])
+@pytest.mark.parametrize(("timeouts", "expected"), [(5, (200, 1)), (100, ("parked", 0))])
+def test_a_side_effect_that_keeps_timing_out_as_it_connects_goes_again_rather_than_park(timeouts, expected, gateways):
+    tries = []
+
+    class Starved(Provider):
+        async def send(self, key, request, *args, **options):
+            if key == "order" and len(tries) < timeouts:
+                tries.append(key)
+                await asyncio.sleep(5)
+                yield Part(key, 0, b"", True, None, Failure("connect_timeout", ""))
+                return
+            async for part in super().send(key, request, *args, **options):
+                yield part
+
+    async def scenario(fleet):
+        (run := Run(fleet, "run")).guess(run.keys(4))
+        await asyncio.sleep(2.5)
+        return await outcome(Run(fleet, "other"), "order", ORDER._replace(read_timeout=600))
+
+    provider = Starved(latency=(30, 30))
+    assert (play(scenario, provider, gateways), [each.key for each in provider.log].count("order")) == expected
+
+
 def test_a_request_that_always_fails_stops_no_guesses():
     async def scenario(fleet):
         (run := Run(fleet, "run")).guess(keys := run.keys(16))

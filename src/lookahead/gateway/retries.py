@@ -98,7 +98,8 @@ class Retries:
         if self._resends >= _MOST_RESENDS:
             return False
         if verdict is Verdict.TIMED_OUT:
-            return self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
+            is_hidden = self._blames_guesses_for_timeout(flight) or crowded or bool(host and host.blame_ghosts())
+            return is_hidden or (flight.effect and flight.never_left and flight.blames_guesses())  # Or it would park.
         # This is more often the call's own failure, so it gets few more tries unless the provider shows strain.
         was_test = self._resends >= _TRIES_AFTER_503
         gates = {flight.gate} if flight.is_broken else _gates_at(flight)
