@@ -58,3 +58,19 @@ async def test_a_caller_that_has_said_all_is_heard_even_after_a_shortage_of_desc
     with closing(Listener("127.0.0.1", 0, Hearing, None)) as listener, ExitStack() as stack:
         call(stack, listener).shutdown(socket.SHUT_WR)
         assert await heard == b"hello"
+
+
+async def test_a_kernel_without_ipv6_is_listened_to_at_a_names_other_address(monkeypatch):
+    def create_without_ipv6(address, family, **options):
+        if family == socket.AF_INET6:
+            raise OSError(errno.EAFNOSUPPORT, "Address family not supported by protocol")
+        return create_server(address, family=family, **options)
+
+    create_server, found = socket.create_server, [(socket.AF_INET6, 1, 6, "", ("::1", 0, 0, 0))]
+    monkeypatch.setattr(socket, "create_server", create_without_ipv6)
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
+    with pytest.raises(OSError, match="not supported"):
+        Listener("localhost", 0, asyncio.Protocol, None)
+    found.append((socket.AF_INET, 1, 6, "", ("127.0.0.1", 0)))
+    with closing(Listener("localhost", 0, asyncio.Protocol, None)) as listener:
+        assert [each.family for each in listener.sockets] == [socket.AF_INET]

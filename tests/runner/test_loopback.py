@@ -20,7 +20,11 @@ ADDRESSES = {"here.test": "127.0.0.1", "there.test": "192.0.2.1"}
 
 @pytest.fixture(autouse=True)
 def dns(monkeypatch):
-    def getaddrinfo(host, port):
+    look_up = socket.getaddrinfo
+
+    def getaddrinfo(host, port, **options):
+        if options.get("flags") == socket.AI_PASSIVE:  # A gateway is about to listen.
+            return look_up(host, port, **options)
         if host not in ADDRESSES:
             raise socket.gaierror
         return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (ADDRESSES[host], port))]

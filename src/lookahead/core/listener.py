@@ -7,6 +7,7 @@ and call again faster than they are let in, and the kernel's queue stays full of
 from __future__ import annotations
 
 import asyncio
+import errno
 import socket
 import ssl
 from collections.abc import Callable
@@ -26,11 +27,18 @@ class Listener:
         self._make, self._tls, self._loop = make, tls, asyncio.get_running_loop()
         self._opening: set[asyncio.Task[None]] = set()
         found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+        addresses = dict.fromkeys((each[0], each[4]) for each in found)
+        self.sockets: list[socket.socket] = []
         with ExitStack() as opened:
-            self.sockets = [
-                opened.enter_context(socket.create_server(address, family=family, backlog=_BACKLOG))
-                for family, address in dict.fromkeys((each[0], each[4]) for each in found)
-            ]
+            for family, address in addresses:
+                try:
+                    listening = socket.create_server(address, family=family, backlog=_BACKLOG)
+                except OSError as error:
+                    # A name may have an IPv6 address on a kernel without IPv6.
+                    if error.errno != errno.EAFNOSUPPORT or all(other == family for other, _ in addresses):
+                        raise
+                else:
+                    self.sockets.append(opened.enter_context(listening))
             opened.pop_all()
         for listening in self.sockets:
             # A knock (see `core.presence`) sends nothing, so it is seen only once it has ended, and costs no handshake.
