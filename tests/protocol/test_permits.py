@@ -286,6 +286,20 @@ def test_a_lull_is_seen_soon_after_the_first_calls_have_ended():
     assert after(permits, 20, 40, pace=0.15).room(40) < 20
 
 
+@pytest.mark.parametrize("pace", [0, 0.1])
+@pytest.mark.parametrize(
+    ("programs", "has_room"),
+    [({"quick": 40, "slow": 290}, True), ({"quick": 330}, True), ({"slow": 40}, True), ({"quick": 40}, False)],
+    ids=["a batch joins them", "one of their own program does", "another program follows", "the provider is slow"],
+)
+def test_the_pace_of_quick_runs_does_not_keep_slower_ones_out_for_minutes(programs, has_room, pace):
+    busy = 1.0 if sum(programs.values()) == 40 else 0.0
+    permits = after(Permits(), 60, 40, pace=5, busy=busy, strain=busy, programs={"quick": 40})
+    runs, most = sum(programs.values()), permits.most
+    assert after(permits, 30, runs, pace=pace, programs=programs).most < 1.1 * most
+    assert (after(permits, 15, runs, pace=pace, programs=programs).most > most + 100) == has_room
+
+
 def test_a_slow_store_never_raises_the_bound():
     permits = after(Permits(), 60, 100, busy=1.0, strain=0.9)
     bounds = [permits.most] + [after(permits, 1, 300, store_strain=1.0).most for _ in range(100)]

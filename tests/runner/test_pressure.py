@@ -112,6 +112,23 @@ def test_room_for_scripts_ends_with_the_free_memory(tmp_path, monkeypatch, avail
     assert gauge.reading.memory_room == room
 
 
+@pytest.mark.parametrize(("scripts", "has_room"), [(1, True), (100, True), (200, False)])
+def test_a_large_machine_that_other_programs_fill_still_takes_scripts(tmp_path, monkeypatch, scripts, has_room):
+    monkeypatch.setattr("lookahead.runner.pressure._machine_memory", lambda: (128 << 30, 12 << 30))
+    gauge = Pressure(None, container(tmp_path, 2))
+    gauge.sample([1] * scripts, 0.0)
+    assert bool(gauge.reading.memory_room) == has_room
+
+
+def test_a_container_that_is_full_of_cached_paths_has_room(tmp_path, monkeypatch):
+    monkeypatch.setattr("lookahead.runner.pressure._machine_memory", lambda: (1000 * MIB, 900 * MIB))
+    gauge = Pressure(None, container(tmp_path, 2))
+    (tmp_path / "pod/memory.current").write_text(str(600 * MIB))
+    (tmp_path / "pod/memory.stat").write_text(f"anon 1\nslab_reclaimable {152 * MIB}\n")
+    gauge.sample([1], 0.0)
+    assert gauge.reading.memory_room == 2
+
+
 def test_a_runner_whose_cores_are_full_gets_no_run_until_they_have_room():
     fleet = fleet_of(4.0)
     [runner] = fleet.runners

@@ -114,6 +114,10 @@ class Host:
         """Return how many runs are live, and how many results their scripts have got since this gateway started."""
         return len(self.owned), self._hub.counters["calls_needed"] + self._hub.counters["calls_early"]
 
+    def programs(self) -> Counter[str]:
+        """Return how many runs of each program are live."""
+        return Counter(owned.claim.job.program for owned in self.owned.values())
+
     def save_wait(self) -> float:
         return self._hub.saver.oldest_wait()
 

@@ -9,6 +9,8 @@ the figures.
 from __future__ import annotations
 
 import math
+from collections import Counter
+from collections.abc import Mapping
 from typing import NamedTuple
 
 LEAST = 32  # So that a few heavy runs, or a flood of requests, cannot shut out all others.
@@ -25,6 +27,8 @@ _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
 _MOST_STORE_STRAIN = 1.5  # A failover says nothing about the load, and must not be remembered for long.
 _PACE_SECONDS, _USUAL_SECONDS = 2.0, 60.0
 _LULL = 0.75  # Of the usual pace.
+_MOSTLY = 0.8  # Of the live runs. Taking over a lost gateway's does not come to that.
+_SHOWING_SECONDS = 35.0  # Longer than most calls.
 _FIRST_PACE = 0.012  # Calls a second for each run, which is expected of runs that have shown nothing yet.
 _NO_PACE = 0.005  # So that runs which hardly ever call come to count as usual.
 
@@ -39,6 +43,7 @@ class Reading(NamedTuple):
     strain: float = 0.0  # Its own.
     store_strain: float = 0.0
     backlog: float = 0.0  # The guesses that wait for a full quota, for each call in flight.
+    programs: Mapping[str, int] = {}  # The live runs of each.
 
 
 def _towards(old: float, new: float, steps: float) -> float:
@@ -51,6 +56,8 @@ class Permits:
         self.strain = 0.0
         self._busy = self._backlog = self._wariness = self._carried = self._pace = 0.0
         self._usual_pace = _FIRST_PACE
+        self._usual_programs: Counter[str] = Counter()  # The runs that last kept that pace.
+        self._others_for = 0.0  # The seconds for which nearly all live runs have been others than those.
         self._ceiling: float = ON_TRUST  # The bound when work was last finishing as usual.
 
     def observe(self, reading: Reading) -> None:
@@ -94,10 +101,18 @@ class Permits:
         pace = reading.finished / reading.seconds / max(1, reading.runs)
         self._pace = _towards(self._pace, pace, reading.seconds / _PACE_SECONDS)
         if reading.runs <= _FEW:
-            self._usual_pace = _FIRST_PACE
+            self._usual_pace, self._others_for = _FIRST_PACE, 0.0
             return False
+        # The pace of a few runs says little of many more, or of another program's. Those have only to show their own.
+        programs = Counter(reading.programs)
+        are_others = (programs - self._usual_programs).total() > _MOSTLY * reading.runs
+        self._others_for = self._others_for + reading.seconds if are_others else 0.0
+        if self._others_for >= _SHOWING_SECONDS:
+            self._usual_pace = self._pace
         memory = _CARRYING_SECONDS if self._pace > self._usual_pace else _USUAL_SECONDS
         self._usual_pace = _towards(self._usual_pace, self._pace, reading.seconds / memory)
+        if self._pace >= self._usual_pace:
+            self._usual_programs = programs
         return self._pace + _NO_PACE < _LULL * self._usual_pace
 
     @staticmethod

@@ -51,10 +51,11 @@ class Cgroups:
 
 
 def memory_in_use(group: Path) -> int:
-    """The bytes that count against a group's limit, without cached files, which the kernel can drop."""
+    """The bytes that count against a group's limit, without cached files and paths, which the kernel can drop."""
     used = _read(group / "memory.current") or _read(group / "memory.usage_in_bytes") or 0
     counts = dict(line.split() for line in _read(group / "memory.stat").splitlines())
-    cached = (counts.get(f"total_{name}", counts.get(name, 0)) for name in ("inactive_file", "active_file"))
+    caches = "inactive_file", "active_file", "slab_reclaimable"
+    cached = (counts.get(f"total_{name}", counts.get(name, 0)) for name in caches)
     return int(used) - sum(map(int, cached))
 
 

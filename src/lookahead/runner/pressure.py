@@ -31,6 +31,7 @@ _MOST_PER_CORE = 4  # Scripts that want a core. More would add no work done, and
 _NEW_SCRIPT_CORES = 0.2  # What a script counts for until it has started, and can be measured.
 _AFTER_SHORTAGE, _SHORTAGE_SECONDS = 1.25, 10.0  # Demand comes in bursts, so it reads this high for so long after one.
 _FREE_MEMORY = 0.1  # The share that is left for live scripts to grow into.
+_FREE_FOR_FEW = 2048 * MIB  # Or this, and as much again as its scripts are reckoned to need, if that is less.
 _LIMITS_SECONDS = 10.0  # A container's limits can change while it runs.
 
 
@@ -99,16 +100,17 @@ class Pressure:
             demand = _AFTER_SHORTAGE
         spare = max(0.0, _MOST_PER_CORE * max(1, self.cores) - runnable_here)
         cpu_room = math.ceil(spare / _NEW_SCRIPT_CORES / len(near))
-        memory_room = math.ceil(self._spare_memory(len(rows), sharers) / MEMORY_PER_SCRIPT)
+        memory_room = math.ceil(self._spare_memory(len(scripts), len(rows), sharers) / MEMORY_PER_SCRIPT)
         rooms = cpu_room, max(memory_room, 0 if scripts else 1)
         self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand, *rooms)
 
-    def _spare_memory(self, on_machine: int, in_group: int) -> float:
+    def _spare_memory(self, scripts: int, on_machine: int, in_group: int) -> float:
         """Return this runner's part of the bytes that new scripts may have, with so many runners sharing each limit."""
         total, available = _machine_memory()
-        spare = (available - _FREE_MEMORY * total) / on_machine
+        spare = _beyond_reserve(available, total, scripts, on_machine)
         if group := self._memory.group:
-            spare = min(spare, ((1 - _FREE_MEMORY) * self._memory.size - cgroups.memory_in_use(group)) / in_group)
+            free = self._memory.size - cgroups.memory_in_use(group)
+            spare = min(spare, _beyond_reserve(free, self._memory.size, scripts, in_group))
         return spare
 
     def _read_limits(self) -> None:
@@ -147,6 +149,12 @@ class Pressure:
         share = busy / max(1, total)
         waiting = max(0.0, self._counts[4] / (os.cpu_count() or 1) - 1)
         return max(share + share * waiting, 2 * throttled / max(5, periods))
+
+
+def _beyond_reserve(free: float, size: float, scripts: int, runners: int) -> float:
+    """Return one runner's part of the free bytes that its live scripts need not keep to grow into."""
+    reserve = min(_FREE_MEMORY * size / runners, _FREE_FOR_FEW / runners + scripts * MEMORY_PER_SCRIPT)
+    return free / runners - reserve
 
 
 def _machine_memory() -> tuple[int, int]:
