@@ -75,7 +75,7 @@ def limit_passed(ending: Ending | None) -> str:
 def advice_on_models(notes: Mapping[str, Any], seconds: float) -> tuple[float, str]:
     """If a run has lost over a fifth of its time for want of `fixed_models`, return how much, and what to write."""
     by_host = notes.get(UNFIXED, {})
-    if (lost := sum(by_host.values())) <= seconds / 5:
+    if (lost := sum(by_host.values())) <= max(seconds, 0.0) / 5:
         return 0.0, ""
     return lost, (
         "If the script's commands, webhooks and databases change no model there, put this line in lookahead.toml: "
