@@ -1,6 +1,10 @@
 """A lookup at a server on this machine never overtakes a change to a file that the server reads."""
 
+import subprocess
+import sys
 import time
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from support.mock_provider import MockProvider
@@ -8,7 +12,7 @@ from support.waiting import wait_until
 
 from lookahead.core.identity import LOCAL_FILES, Ledger, url_resource
 from lookahead.core.messages import Request
-from lookahead.script.ordering import disks, named_files
+from lookahead.script.ordering import named_files, readers
 
 LOOKUPS = ["--prefetch", "GET */item/*"]
 WRITES = {
@@ -88,7 +92,7 @@ def test_a_lookup_sees_which_files_exist_and_what_sqlite_has_committed(provider,
 
 def sizes_seen(provider, path, write):
     """Run a loop whose file has n + 1 bytes at lookup n. One that comes in its turn waits until the next has come."""
-    if not disks.notes_reads(str(path.parent)):
+    if not readers.notes_reads(str(path.parent)):
         pytest.skip("this disk keeps no times of access")
     seen = []
 
@@ -160,3 +164,88 @@ def test_a_shadow_foresees_that_the_first_write_to_an_open_file_holds_a_lookup_b
     ledger.news((LOCAL_FILES,))
     assert [shadow.series(name, reads) for name in "ab"] == [ledger.series(name, reads) for name in "ab"]
     assert shadow.writes == 1
+
+
+SERVER = """
+import http.server, mmap, os, sys, time
+view = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ) if sys.argv[2] == "mapped" else None
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        seen = view[:1] if view else open(sys.argv[1], "rb").read()
+        time.sleep(0.05)  # So each change gets a time of its own.
+        self.send_response(200), self.send_header("Content-Length", len(seen)), self.end_headers()
+        self.wfile.write(seen)
+
+server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+print(server.server_port, flush=True)
+server.serve_forever()
+"""
+
+
+@contextmanager
+def server_of(path, how):
+    """Yield the port of a server that reads this file plainly, through a mapping, or on a mount with this option."""
+    line = [sys.executable, "-c", SERVER, str(path), how]
+    if how in ("ro", "noatime"):
+        mount = f'mount --bind "$0" "$0" && mount -o remount,bind,{how} "$0" && exec "$@"'
+        line = ["unshare", "-m", "sh", "-c", mount, str(path.parent), *line]
+    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as server:
+        try:
+            yield int(server.stdout.readline() or pytest.skip("mounts cannot be made here"))
+        finally:
+            server.kill()
+
+
+@pytest.mark.parametrize("how", ["ro", "noatime"])
+def test_a_lookup_sees_a_file_on_a_mount_that_notes_no_reads(provider, tmp_path, how):
+    (path := tmp_path / "setting").write_text("-")
+    with server_of(path, how) as port:
+        source = f"""
+            from urllib.request import urlopen
+            for number, value in enumerate("abcdefghijkl"):
+                with open({str(path)!r}, "w") as file:
+                    file.write(value)
+                print(urlopen(f"http://127.0.0.1:{port}/item/{{number}}").read().decode(), end="")
+        """
+        outcome = provider.run(source, LOOKUPS)
+    assert outcome.stdout == "abcdefghijkl", outcome.stderr
+
+
+def test_a_file_passes_for_unread_only_if_every_server_would_leave_a_mark(tmp_path):
+    (path := tmp_path / "setting").write_text("-")
+    if not readers.notes_reads(str(path)):
+        pytest.skip("this disk keeps no times of access")
+    known = readers.Readers()
+    with server_of(path, "plain") as plain, server_of(path, "mapped") as mapped:
+        assert not known.add(plain) and known.would_show(str(path), (1,))
+        assert known.add(mapped) and not known.would_show(str(path), (1,))
+    unseen = readers.Readers()
+    assert not unseen.add(0) and not unseen.would_show(str(path), (1,))
+
+
+@pytest.mark.parametrize(
+    ("made", "headers"), [("tempfile.mkdtemp(dir=SERVED)", "{}"), ("tempfile.mkdtemp()", "{'X-Folder': folder}")]
+)
+def test_a_folder_is_no_secret_where_a_server_looks_or_once_a_header_names_it(provider, tmp_path, made, headers):
+    (served := tmp_path / "served").mkdir()
+
+    def answer(request):
+        return {"text": len(list(Path(request.headers.get("X-Folder", served)).rglob("*.txt")))}
+
+    provider.answer, provider.awaits = answer, lambda: was_asked(provider, 3)
+    source = f"""
+        import json, tempfile
+        from urllib.request import Request, urlopen
+        SERVED = {str(served)!r}
+        folder = {made}
+        ask("first")
+        for number in range(4):
+            open(f"{{folder}}/{{number}}.txt", "w").close()
+            url = f"http://127.0.0.1:{provider.server_port}/item/{{number}}"
+            print(json.load(urlopen(Request(url, headers={headers})))["text"])
+    """
+    if "Folder" in headers:  # A shadow can foresee those requests only once the script has made the folder.
+        provider.awaits = lambda: True
+    outcome = provider.run(source, LOOKUPS)
+    assert outcome.stdout.split() == list("1234"), outcome.stderr

@@ -69,6 +69,48 @@ def test_a_command_with_too_many_calls_is_let_go(watcher):
     assert report(tracer, True) == (6, None)
 
 
+@pytest.mark.parametrize("most_calls", range(400, 408))
+def test_letting_go_cuts_no_read_short(watcher, most_calls):
+    tracer = watcher.attach(most_calls)
+    printed = subprocess.check_output("dd if=/dev/zero bs=32k count=500 status=none | wc -c", shell=True)
+    assert (int(printed), report(tracer, True)[1]) == (500 << 15, None)
+
+
+def test_a_child_that_ends_interrupts_no_wait(traced):
+    source = LIBC + (
+        "import os; parent, is_child = os.getpid(), not os.fork()\n"
+        "while is_child:\n"
+        "    if b'TracerPid:\\t0' in open(f'/proc/{parent}/status', 'rb').read(): os._exit(0)\n"
+        "print(libc.epoll_wait(libc.epoll_create(1), bytes(12), 1, 100))"
+    )
+    assert traced(sys.executable, "-B", "-c", source) == ("0\n", None)
+
+
+@pytest.mark.parametrize("timer", ["alarm(1)", "setitimer(0, 1.0)"])
+def test_a_timer_in_a_command_bounds_the_tracing(traced, timer):
+    source = f"import os; from _signal import *; signal(SIGALRM, SIG_IGN); {timer}; [os.getppid() for _ in range(600)]"
+    assert traced(sys.executable, "-IS", "-B", "-c", source) == ("", None)
+
+
+@pytest.mark.parametrize(("before", "timeout", "is_traced"), [
+    ("pass", None, True), ("pass", 600, True), ("pass", 3, False), ("signal.alarm(3)", None, False),
+    ("signal.signal(signal.SIGCHLD, lambda *_: None)", None, False),
+])  # fmt: skip
+def test_tracing_takes_little_of_a_timeout_and_adds_no_signal(provider, before, timeout, is_traced):
+    outcome = provider.run(f"""
+        import signal, subprocess
+        ask("first")
+        signal.signal(signal.SIGALRM, signal.SIG_IGN)
+        {before}
+        line = "dd if=/dev/zero of=/dev/null bs=1 count=800 status=none; grep TracerPid /proc/self/status"
+        try:
+            subprocess.run(line, shell=True, timeout={timeout}, env={{"PATH": "/usr/bin:/bin"}})
+        except subprocess.TimeoutExpired:
+            print("TracerPid:\\t0")
+    """)
+    assert ("TracerPid:\t0" not in outcome.stdout, outcome.code) == (is_traced, 0), outcome.stderr
+
+
 def test_a_connection_proves_nothing_and_is_made(traced):
     with socket.create_server(("127.0.0.1", 0)) as server:
         source = f"import socket; socket.create_connection({server.getsockname()}); print('made')"

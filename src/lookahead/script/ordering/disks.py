@@ -5,9 +5,9 @@ from __future__ import annotations
 import _socket
 import os
 import posix
+import sys
 from contextlib import suppress
 from functools import lru_cache
-from stat import S_ISREG
 
 from lookahead.process import mounts
 
@@ -58,26 +58,16 @@ def are_local(paths: list[str]) -> bool:
     return True
 
 
-def unread_state(path: str) -> tuple[int, ...] | None:
-    """If nobody has read a file since it last changed, return what stays the same until somebody does."""
-    with suppress(OSError, ValueError):
-        status = posix.stat(path)
-        if S_ISREG(status.st_mode) and status.st_size and status.st_atime_ns < status.st_mtime_ns:
-            return status.st_dev, status.st_ino, status.st_mode, status.st_atime_ns
-    return None
-
-
-def notes_reads(path: str) -> bool:
-    """Tell whether the kernel sets this file's time of access at the first read after a change."""
-    with suppress(OSError):
-        return are_local([os.path.realpath(path)]) and not posix.statvfs(path).f_flag & os.ST_NOATIME
-    return False
+def is_temporary(folder: str) -> bool:
+    """Tell whether this is the machine's folder for temporary files, in which no server is taken to look around."""
+    default = getattr(sys.modules.get("tempfile"), "tempdir", None) or "/tmp"
+    return os.path.realpath(folder) in (os.path.realpath(os.fsdecode(default)), "/tmp")
 
 
 class SecretFolders:
     """Folders with a random name that nobody has been told, so that no server can look in them.
 
-    They are those from `mkdtemp`, and a cluster run's own.
+    They are those that `mkdtemp` makes in its usual place, and a cluster run's own.
     """
 
     def __init__(self) -> None:

@@ -16,7 +16,7 @@ from time import monotonic
 from lookahead.core.identity import DOUBTED, FIXED, LOCAL_FILES, MISLED, TRUSTED, UNTRIED, model_server_in, models_at
 from lookahead.dialects.published import KEY_VARIABLES
 from lookahead.script.files import raw
-from lookahead.script.ordering import disks
+from lookahead.script.ordering import disks, readers
 from lookahead.transport.digests import account_of, may_be_data
 from lookahead.transport.routes import host_of
 
@@ -80,8 +80,7 @@ class Keys:
         """Return the servers of which a request has the host or the key in its query, headers or body."""
         if not self._servers:
             return set()
-        head = " ".join([request.url.partition("?")[2], *(value for _, value in request.headers)])
-        return self._in(head.encode(errors="replace") + request.body)
+        return self._in(_text_of(request, request.url.partition("?")[2]))
 
     def in_command(self, words: list[str], folder: str, stdin: object, given: Mapping[str, str] | None) -> set[str]:
         """The same for a command's line, its input, the scripts that it names, and the variables that these name.
@@ -102,6 +101,11 @@ class Keys:
 
     def _in(self, text: bytes) -> set[str]:
         return {server for sign, server in self._servers.items() if sign in text}
+
+
+def _text_of(request: Request, url: str) -> bytes:
+    """Return this much of its URL, with its headers' values and its body."""
+    return " ".join([url, *(value for _, value in request.headers)]).encode(errors="replace") + request.body
 
 
 def _script(path: str) -> bytes:
@@ -132,9 +136,9 @@ class Exposure:
             self._secrets.add(own_folder)
 
         self._changed: dict[str, object] = {}  # Files that may have changed since the last lookup, and how they were.
-        self._unread: dict[str, tuple[int, ...]] = {}  # By path: its `unread_state`, since before any early lookup.
+        self._unread: dict[str, tuple[int, ...] | None] = {}  # By path: its `unread_state` before any early lookup.
         self._expected: set[str] = set()  # The open files of which `after_key` has told.
-        self._notes_reads: dict[int, bool] = {}  # By device.
+        self._readers = readers.Readers()
         self._has_hidden = self._has_lost_track = False  # Since then, a secret folder has changed, or been told.
 
         self._hosts: dict[str, str] = {}  # Of the model servers that the script has asked, and that can change.
@@ -146,8 +150,9 @@ class Exposure:
     # Folders that no server knows.
 
     def made_folder(self, path: str) -> None:
-        with self._journal.lock:
-            self._secrets.add(path)
+        if disks.is_temporary(os.path.dirname(path)):
+            with self._journal.lock:
+                self._secrets.add(path)
 
     def give_away(self) -> None:
         """Note a message, or a file outside the secret folders, which may have told their names."""
@@ -165,7 +170,7 @@ class Exposure:
             if self._is_new and not self._changed:  # A shadow is to expect that the script writes in its own folder.
                 self._journal.judge_files(False)
             self._is_new = False
-            if self._secrets and self._secrets.are_named_in(request.url.encode(errors="replace") + request.body):
+            if self._secrets and self._secrets.are_named_in(_text_of(request, request.url)):
                 self.give_away()
 
     # Lookups.
@@ -180,6 +185,11 @@ class Exposure:
             else:
                 self._has_hidden |= not is_in_tool
 
+    def asking(self, request: Request) -> None:
+        """Note a lookup's server, which is on this machine."""
+        port, usual = host_of(request).rpartition(":")[2], 443 if request.url.startswith("https") else 80
+        self._has_lost_track |= self._readers.add(int(port) if port.isdecimal() else usual)
+
     def before_lookup(self, stamps: Mapping[str, object], lasting: set[str], settled: int) -> None:
         """Give up the early lookups on this machine, if they began before a change that their server may read.
 
@@ -187,20 +197,20 @@ class Exposure:
         change when those lookups began, and still has. `stamps` tell how the `changed_files` are now, the `lasting`
         ones can change again with no event, and early lookups may have begun behind writes up to `settled`.
         """
-        states = {path: disks.unread_state(path) for path, stamp in stamps.items() if stamp != self._changed[path]}
+        states = {path: readers.unread_state(path) for path, stamp in stamps.items() if stamp != self._changed[path]}
         counted = {path for path, seen in self._changed.items() if seen is _COUNTED} - lasting
         self._changed = {path: stamps[path] for path in lasting if path in stamps}
-        doubtful = {path: state for path, state in states.items() if not state or state != self._unread.get(path)}
+        doubtful = {path: state for path, state in states.items() if not self._is_still_unread(path, state)}
         ledger, is_uncounted = self._journal.ledger, self._has_lost_track or bool(doubtful.keys() - counted)
         if ledger.is_news_due or (is_uncounted and ledger.last_write((LOCAL_FILES,)) <= settled):
             self._journal.news((LOCAL_FILES,))
-        for path, state in doubtful.items():
-            if state and state[0] not in self._notes_reads:
-                self._notes_reads[state[0]] = disks.notes_reads(path)
-            self._unread[path] = state if state and self._notes_reads[state[0]] else ()
+        self._unread |= doubtful
         if states or self._has_hidden:
             self._journal.judge_files(bool(doubtful) or self._has_lost_track)
         self._has_hidden = self._has_lost_track = False
+
+    def _is_still_unread(self, path: str, state: tuple[int, ...] | None) -> bool:
+        return state is not None and state == self._unread.get(path) and self._readers.would_show(path, state)
 
     def after_key(self, open_files: Iterable[str]) -> None:
         """A shadow sees no write to an open file. So tell it to expect the first, which will hold a lookup back."""
