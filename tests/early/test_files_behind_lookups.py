@@ -1,9 +1,11 @@
 """A lookup at a server on this machine never overtakes a change to a file that the server reads."""
 
+import os
 import subprocess
 import sys
+import tempfile
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from support.waiting import wait_until
 from lookahead.core.identity import LOCAL_FILES, Ledger, url_resource
 from lookahead.core.messages import Request
 from lookahead.script.ordering import named_files, readers
+from lookahead.script.ordering.exposure import Exposure
 
 LOOKUPS = ["--prefetch", "GET */item/*"]
 WRITES = {
@@ -167,85 +170,81 @@ def test_a_shadow_foresees_that_the_first_write_to_an_open_file_holds_a_lookup_b
 
 
 SERVER = """
-import http.server, mmap, os, sys, time
-view = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ) if sys.argv[2] == "mapped" else None
-
-class Handler(http.server.BaseHTTPRequestHandler):
-    def do_GET(self):
-        seen = view[:1] if view else open(sys.argv[1], "rb").read()
-        time.sleep(0.05)  # So each change gets a time of its own.
-        self.send_response(200), self.send_header("Content-Length", len(seen)), self.end_headers()
-        self.wfile.write(seen)
-
-server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-print(server.server_port, flush=True)
-server.serve_forever()
+import mmap, os, socket, sys
+view = sys.argv[2] == "mapped" and mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+server = socket.create_server(("127.0.0.1", 0))
+print(server.getsockname()[1], flush=True)
+sys.stdin.read()
 """
 
 
 @contextmanager
 def server_of(path, how):
-    """Yield the port of a server that reads this file plainly, through a mapping, or on a mount with this option."""
+    """Yield the port of a process that has this file mapped, or on a mount with this option, or is `plain`."""
     line = [sys.executable, "-c", SERVER, str(path), how]
     if how in ("ro", "noatime"):
         mount = f'mount --bind "$0" "$0" && mount -o remount,bind,{how} "$0" && exec "$@"'
         line = ["unshare", "-m", "sh", "-c", mount, str(path.parent), *line]
-    with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as server:
-        try:
-            yield int(server.stdout.readline() or pytest.skip("mounts cannot be made here"))
-        finally:
-            server.kill()
+    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+        yield int(server.stdout.readline() or pytest.skip("mounts cannot be made here"))
 
 
-@pytest.mark.parametrize("how", ["ro", "noatime"])
-def test_a_lookup_sees_a_file_on_a_mount_that_notes_no_reads(provider, tmp_path, how):
-    (path := tmp_path / "setting").write_text("-")
-    with server_of(path, how) as port:
-        source = f"""
-            from urllib.request import urlopen
-            for number, value in enumerate("abcdefghijkl"):
-                with open({str(path)!r}, "w") as file:
-                    file.write(value)
-                print(urlopen(f"http://127.0.0.1:{port}/item/{{number}}").read().decode(), end="")
-        """
-        outcome = provider.run(source, LOOKUPS)
-    assert outcome.stdout == "abcdefghijkl", outcome.stderr
+class Lookups:
+    """A script's `Exposure`, with a journal that is a ledger alone."""
+
+    def __init__(self):
+        self.ledger, self.lock = Ledger(), nullcontext()
+        self.news, self.judge_files = self.ledger.news, self.ledger.judge_files
+        self.exposure = Exposure(self, None)
+
+    def change(self, path):
+        self.exposure.changing(str(path), False)
+        path.write_text("new")
+        os.utime(path, (1, 2))
+        self.ledger.write(("",))
+
+    def is_held(self, port, headers=()):
+        """Make a lookup, and tell whether an early one would have to follow the last change."""
+        request, last = Request("GET", f"http://127.0.0.1:{port}/item", headers, b""), self.ledger.writes
+        self.exposure.before_request(request, (LOCAL_FILES,))
+        self.exposure.asking(request)
+        self.exposure.before_lookup({path: object() for path in self.exposure.changed_files}, set(), last)
+        return self.ledger.last_write((LOCAL_FILES,)) >= last
+
+    def comes_to_overlap(self, path, port):
+        return not [self.change(path) or self.is_held(port) for _ in range(4)][-1]
 
 
-def test_a_file_passes_for_unread_only_if_every_server_would_leave_a_mark(tmp_path):
-    (path := tmp_path / "setting").write_text("-")
-    if not readers.notes_reads(str(path)):
-        pytest.skip("this disk keeps no times of access")
-    known = readers.Readers()
-    with server_of(path, "plain") as plain, server_of(path, "mapped") as mapped:
-        assert not known.add(plain) and known.would_show(str(path), (1,))
-        assert known.add(mapped) and not known.would_show(str(path), (1,))
-    unseen = readers.Readers()
-    assert not unseen.add(0) and not unseen.would_show(str(path), (1,))
+@pytest.fixture
+def setting(tmp_path):
+    (path := tmp_path / "setting").write_text("old")
+    return path if readers.notes_reads(str(path)) else pytest.skip("this disk keeps no times of access")
 
 
-@pytest.mark.parametrize(
-    ("made", "headers"), [("tempfile.mkdtemp(dir=SERVED)", "{}"), ("tempfile.mkdtemp()", "{'X-Folder': folder}")]
-)
-def test_a_folder_is_no_secret_where_a_server_looks_or_once_a_header_names_it(provider, tmp_path, made, headers):
+@pytest.mark.parametrize("how", ["ro", "noatime", "mapped"])
+def test_a_file_counts_for_a_server_whose_reads_would_leave_no_mark(setting, how):
+    with server_of(setting, "plain") as plain, server_of(setting, how) as other:
+        lookups = Lookups()
+        assert lookups.comes_to_overlap(setting, plain)
+        assert lookups.is_held(other)
+        assert not Lookups().comes_to_overlap(setting, other)
+
+
+def test_a_file_counts_for_a_server_that_cannot_be_found(setting):
+    assert not Lookups().comes_to_overlap(setting, 0)
+
+
+def test_a_database_with_a_log_always_counts(setting):
+    setting.with_name("setting-wal").touch()
+    with server_of(setting, "plain") as port:
+        assert not Lookups().comes_to_overlap(setting, port)
+
+
+def test_a_folder_is_secret_only_in_the_usual_place_and_until_a_header_names_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     (served := tmp_path / "served").mkdir()
-
-    def answer(request):
-        return {"text": len(list(Path(request.headers.get("X-Folder", served)).rglob("*.txt")))}
-
-    provider.answer, provider.awaits = answer, lambda: was_asked(provider, 3)
-    source = f"""
-        import json, tempfile
-        from urllib.request import Request, urlopen
-        SERVED = {str(served)!r}
-        folder = {made}
-        ask("first")
-        for number in range(4):
-            open(f"{{folder}}/{{number}}.txt", "w").close()
-            url = f"http://127.0.0.1:{provider.server_port}/item/{{number}}"
-            print(json.load(urlopen(Request(url, headers={headers})))["text"])
-    """
-    if "Folder" in headers:  # A shadow can foresee those requests only once the script has made the folder.
-        provider.awaits = lambda: True
-    outcome = provider.run(source, LOOKUPS)
-    assert outcome.stdout.split() == list("1234"), outcome.stderr
+    for place in served, tmp_path:
+        lookups, folder = Lookups(), Path(tempfile.mkdtemp(dir=place))
+        lookups.exposure.made_folder(str(folder))
+        assert lookups.comes_to_overlap(folder / "result", 0) == (place == tmp_path)
+    assert lookups.is_held(0, (("X-Folder", str(folder)),))

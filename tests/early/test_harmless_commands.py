@@ -288,3 +288,23 @@ def test_tracing_stops_unless_it_pays(monkeypatch, waits, share):
             traced += 1
             seen.command_ended(10_000, [])
     assert share[0] <= traced / len(waits) <= share[1]
+
+
+@pytest.mark.quick
+def test_commands_that_never_prove_harmless_are_traced_ever_more_rarely():
+    seen, traced = exposure.Exposure(LedgerAlone(), None), []
+    for number in range(1, 20):
+        seen.before_prompt("127.0.0.1", (models_at("http://127.0.0.1"),))
+        for _ in "add", "commit":
+            if seen.wants_proof():
+                traced.append(number)
+                seen.command_ended(10, None)
+    assert traced == [1, 2, 4, 8, 16]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a deadline that is only a look at the clock is unseen")
+def test_a_deadline_that_a_command_keeps_by_the_clock_bounds_the_tracing(watcher):
+    tracer = watcher.attach(10**6)
+    source = "import subprocess; subprocess.run('dd if=/dev/zero of=/dev/null bs=1 count=300'.split(), timeout=1)"
+    subprocess.run([sys.executable, "-B", "-c", source], stderr=subprocess.DEVNULL)
+    assert report(tracer, True)[1] is None

@@ -42,6 +42,16 @@ class Allowance:
         self.seconds = 0.1
         self.free_calls = 0  # Model calls until the guesses that a proof has released can have paid.
         self._asked_at = self._longest = 0.0
+        self._failures = self._rest = 0  # Proofs that have failed in a row, and model calls until the next try.
+
+    @property
+    def is_left(self) -> bool:
+        return not self._rest and (self.seconds > 0 or self.free_calls > 0)
+
+    def spend(self, calls: int, has_proved: bool) -> None:
+        """Charge for a traced command. Each one in a row that proves nothing doubles the pause before the next."""
+        self.seconds -= _SECONDS_A_TRACER + calls * _SECONDS_A_SYSTEM_CALL
+        self._failures, self._rest = (0, 0) if has_proved else (self._failures + 1, 1 << min(self._failures, 10))
 
     @property
     def most_calls(self) -> int:
@@ -51,6 +61,7 @@ class Allowance:
     def model_asked(self) -> None:
         self.wait_ended()
         self._asked_at, self.free_calls = monotonic(), max(0, self.free_calls - 1)
+        self._rest = max(0, self._rest - 1)
 
     def wait_ended(self) -> None:
         if self._asked_at:
@@ -242,8 +253,7 @@ class Exposure:
     def wants_proof(self) -> bool:
         """Tell whether it is worth tracing the next command."""
         self.allowance.wait_ended()
-        is_affordable = self.allowance.seconds > 0 or self.allowance.free_calls > 0
-        return bool(self._hosts) and is_affordable and self._journal.ledger.trust_in_commands != MISLED
+        return bool(self._hosts) and self.allowance.is_left and self._journal.ledger.trust_in_commands != MISLED
 
     def command_untraced(self) -> None:
         if self._hosts and self._journal.ledger.trust_in_commands > DOUBTED:
@@ -251,7 +261,6 @@ class Exposure:
 
     def command_ended(self, calls: int, files: list[str] | None) -> bool:
         """Take a tracer's report, and return whether it has made commands trusted."""
-        self.allowance.seconds -= _SECONDS_A_TRACER + calls * _SECONDS_A_SYSTEM_CALL
         with self._journal.lock:
             has_reached = files is None or not disks.are_local(files)
             in_sight = [path for path in files or () if not self._secrets.hides(path, _COMMAND)]
@@ -259,6 +268,7 @@ class Exposure:
                 self.give_away()
             self._journal.command_ended(has_reached)
             is_harmless = not has_reached and not (in_sight and self._count_change(in_sight))
+            self.allowance.spend(calls, is_harmless)
             before = self._journal.ledger.trust_in_commands
             after = MISLED if before == MISLED else TRUSTED if is_harmless else MISLED if before == TRUSTED else DOUBTED
             if after != before:
