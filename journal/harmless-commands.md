@@ -54,3 +54,19 @@ Seconds for 16 calls of 1 s, from single runs on three cores of a busy machine. 
 
 Loops that stay in order waste 15 calls and no longer 29, since the shadow guesses less far after the first era that it has missed. Of eight cluster runs whose runner was killed, four ended right. The other
 four parked at a side effect that the kill had cut short, as promised.
+
+## What a second look found
+
+A model that had not written it compared traced commands with Python's. gdb, strace, a sanitizer, job control, `SIGPIPE` and pools were equal. These were not:
+
+| Fault | Mend |
+|---|---|
+| `dd` of 20,000 blocks ran into `timeout=0.4`, the `timeout` program and an alarm | Tracing ends once it can have cost a twentieth of the timeout |
+| `dd \| wc -c` lost bytes in 3 runs of 8. A tracer's exit marks a signal as pending for each thread that it had stopped, so a read that was about to begin came back short. | It first lets each thread into its call, or detaches it outside one |
+| An ignored `SIGCHLD` made `epoll_wait` fail | Tracing ends at such a wait. Raising before the call failed in the same way as the row above. Restarting the call would have restarted its timeout. |
+| The script's own `SIGCHLD` handler heard the watcher start | Such a script's commands are not traced |
+| After a reload and one model call, `os.system("sleep 8")` was harmless, so the next answer came from the old model. The release was right. | Once anything may have changed a model, a command that is idle for 50 ms proves nothing |
+
+A deadline that a command keeps only by looking at the clock is still unseen, and is a known issue.
+
+A `git commit` loop beside a loopback model spent its whole allowance on proofs that could never succeed. Now the pause doubles after each failure, so 5 of its 32 commands are traced at most, and none is a commit.

@@ -46,3 +46,18 @@ Each search is now sent twice, as any read behind a write is: the shadow uses th
 
 A request was split once for each ending of a changed file's name. With 40 files and prompts of 700 kB, that took 19.3 s for Python's 9.9 s. A prompt is now searched
 once for each top folder of the changed paths, and a lookup's words are sorted once: 9.8 s for 9.4 s.
+
+## What a second look found
+
+A model that had not written it tried servers that read the file in other ways. One that holds it open, and one that reads SQLite's log, got right answers. These did not:
+
+| Fault | Mend |
+|---|---|
+| The server has the folder on a read-only or `noatime` mount, as a container does. It printed `abcdefeeeekk`. | The processes that listen on the port are looked up once, when a file would first pass for unread. Each must see that file on a mount that notes reads, and must not have mapped it. A server that cannot be found, or a container's forwarder, gets no such trust. |
+| `mkdtemp(dir=...)` inside a folder that the server walks | Only the usual place for temporary files is secret |
+| A secret folder's name in a header | Headers are searched too |
+
+Looking through every process's mounts was rejected: on most machines some service has the whole disk read-only.
+
+New files still hold lookups back, since a server may only ask whether one exists. One sound rule is left to try. A failed look leaves an entry in the kernel's cache of names, which
+`openat2` with `RESOLVE_CACHED` can see. It needs proof that no entry was evicted, and the runtime's own looks at a path would have to leave none. It was not built.

@@ -111,6 +111,16 @@ def test_tracing_takes_little_of_a_timeout_and_adds_no_signal(provider, before, 
     assert ("TracerPid:\t0" not in outcome.stdout, outcome.code) == (is_traced, 0), outcome.stderr
 
 
+@pytest.mark.parametrize(("before", "is_traced"), [("pass", True), ("post('/reload')", False)])
+def test_a_command_that_may_wait_for_an_earlier_change_proves_nothing(provider, before, is_traced):
+    outcome = provider.run(f"""
+        {before}
+        ask("first")
+        os.system("sleep 0.5; grep TracerPid /proc/self/status")
+    """)
+    assert ("TracerPid:\t0" not in outcome.stdout, outcome.code) == (is_traced, 0), outcome.stderr
+
+
 def test_a_connection_proves_nothing_and_is_made(traced):
     with socket.create_server(("127.0.0.1", 0)) as server:
         source = f"import socket; socket.create_connection({server.getsockname()}); print('made')"
