@@ -78,3 +78,26 @@ def test_the_runtime_and_a_client_do_not_themselves_seem_to_wait(scripts, client
         print(len(waits))
     """)
     assert int(scripts.ahead(script, env={"AGENT_CLIENT": client}).stdout) < 20
+
+
+def test_the_requests_of_an_async_tool_do_not_seem_to_be_waits(world, scripts):
+    """As above, only a fault of the runtime can spoil most of the gaps."""
+    scripts.changes = {}
+    source = """
+import asyncio, httpx
+from lookahead.script.ordering.waits import Waits
+waits, report, client = [], Waits._report, httpx.AsyncClient(timeout=None)
+Waits._report = lambda *args: waits.append(1) or report(*args)
+
+@tool(prefetch=True)
+async def get(n):
+    return (await client.get(f"{URL}/page{n}")).status_code
+
+async def main():
+    for n in range(40):
+        await get(n)
+
+asyncio.run(main())
+print(len(waits) < 20)
+"""
+    assert world.run(source, held=False) == "True\n"

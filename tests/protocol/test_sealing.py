@@ -410,8 +410,9 @@ async def test_sealing_waits_for_older_gateways_and_then_shuts_them_out(site):
     await until(lambda: not site.count(f"pg_stat_activity WHERE application_name = '{older}'"))
     assert not await site.sealer.seal_some()  # It may only be cut off.
     await site.store.members.depose(older, 1, dead=True)
-    assert await site.sealer.seal_some()
-    assert site.sql("SELECT version FROM version")[0][0] >= migrations.number_of("131_sealed_runs.sql")
+    step = migrations.number_of("131_sealed_runs.sql")
+    site.sql(f"UPDATE version SET version = {step - 1} RETURNING 1")  # Later migrations have raised it already.
+    assert await site.sealer.seal_some() and site.sql("SELECT version FROM version") == [(step,)]
 
 
 @in_bucket

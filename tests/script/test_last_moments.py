@@ -100,6 +100,24 @@ def test_logs_have_both_a_stops_lines_and_the_next(attempts, handler, next_line)
     assert sorted(lines) == sorted(["begun", "did 1", "bye", next_line, "did 2", "bye"])
 
 
+@pytest.mark.xfail(strict=True, reason="Replay lacks the first stop's lines, so it does not rotate where the run did.")
+def test_a_rotation_between_two_resumes_repeats_no_line(attempts):
+    source = """
+log.addHandler(logging.handlers.RotatingFileHandler("log", maxBytes=44, backupCount=9))
+try:
+    for n in range(4):
+        say(f"step {tool(note)(n) or n}"), n == (0 if BY == "error" else 2) and stop()
+except AssertionError:
+    say("a failure of some length")
+    raise
+"""
+    stopped(attempts, source, "error")
+    assert attempts.run(env={"BY": "SIGKILL"}).code == CODES["SIGKILL"]
+    attempts.finish()
+    lines = [line for path in attempts.cwd.glob("log*") for line in path.read_text().splitlines()]
+    assert len(lines) == len(set(lines)) == 5
+
+
 AS_EARLIER_RELEASES = "\nsys.modules['lookahead.script.files.cleanups'].CleanUp.may_be_stopping = False"
 
 
