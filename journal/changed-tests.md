@@ -333,3 +333,25 @@ A model that wrote none of the changes read the edits to existing tests from the
 | `chaos/load.py` | It settles a doubt as not done. | Sound. `--done` had acted so, and is now refused. |
 | `faults/test_refused`, `early/test_no_traces` | More scripts take no stall for a wait, so that their guesses start. | The same faults and assertions. It only ensures their premise. |
 | `session/test_guesses`, `support/attempts` | Connecting has no timeout. One test waits for its timeout in place of a sleep, and another's is 1 s for 0.1 s. | The same assertions, which are about reads. |
+
+## After 9f26cc19: tiers, stalls, protocol 6, logs and rows
+
+A model that wrote none of these changes read them. No fault test's limit, timing, workload or seed was eased.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `agent`, `core`, `early`, `report`, `shadow`, `transport` | Local runs take no time spent blocked or busy for a wait. | The same assertions, and stricter on stale answers, since no stall can hide one. **They no longer notice a false wait.** The row below covers that. |
+| The detectors as shipped | | `early/test_stale_lookups`, `test_native_code`, `test_sleepless_polls` and `test_busy_kernel` run with them, as do `script` and `frameworks`, and every script on a cluster. Two tests demand that most of 40 gaps count as no wait. **No test demands that the lanes' own detector sees none.** |
+| `early/test_stale_lookups`, an async tool's request | It lost the detector of switches. | **Was weaker, and is mended:** a new test in `test_busy_kernel` runs async tools as shipped. It fails if gaps are taken for waits. |
+| `protocol/test_sealing`, older gateways | It compared the version with a number that a new migration always passes. | **Could not fail, and is mended:** it lowers the version first. |
+| `script/test_waits`, a polite loop; `early/test_lanes`, lookups after the loop | Only the shadow's detector is on. | Stricter: the script's detector cannot make up for it. |
+| `script/test_false_waits`, the runtime's own work | Time spent blocked is ignored. | As strict on its subject, which is time on a core. |
+| `install/test_examples`, `runner/test_outcomes`, two more of `test_stale_lookups` | No stall counts. | The same assertions. **The examples' overlap is no longer tested at the defaults.** |
+| `script/test_logged`, `test_sqlite_doubts`, `test_behind_file_objects` | They flush or set `PYTHONUNBUFFERED`, which they used to inherit. | The old assertions stay, and two have buffered cases too. |
+| `support/waves`, `shadow/test_handoffs`, `shadow/test_fork` | The same patches in another form, and a stub for a connection. | As strict. |
+| `protocol/test_channel`, `cluster/test_upgrade`, `runner/test_storm`, `client/test_retry_headings` | Cases of mixed protocols went with that code. | Outdated. Refusal is tested both ways. Real clients of 9f26cc19 and of this release were each refused by the other's cluster, and a run went on across the upgrade. |
+| `script/test_last_moments` | A stop's lines stay, and a park is gone. | As strict: it compares the whole log, where one case compared its start. |
+| `client/test_rows`, half a character | Another message. | Still refused. |
+
+The two fixes for a shadow that makes no plan are sound as read. A fork's end is noticed from the moment that it connects, and the rests between tries double, so one that can never load costs little.
+A pass that is always at work still ends at its limit on CPU. Neither fix can change a result. The refusal of a half-done import was run only on Python 3.11.
