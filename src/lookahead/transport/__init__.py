@@ -32,20 +32,43 @@ if TYPE_CHECKING:
 
 __all__ = ["digest_of", "install", "replay_digest_of"]
 
+_NEVER = float("inf")
+_MOST_WAITS = 64  # That are remembered for one answer.
+
 in_own_transport = ContextVar("lookahead.in_own_transport", default=False)
 """True while the script's own transport sends a request, also in the tasks that it starts. A replay skips all that."""
 
 
 class Handover:
-    """When the script made a request, and when it had the answer's first part or stopped waiting for that."""
+    """When the script made a request, and when it was waiting for a part of the answer."""
 
-    __slots__ = "asked", "had"
+    __slots__ = "_earlier", "_is_over", "_since", "asked", "had"
 
     def __init__(self) -> None:
-        self.asked, self.had = monotonic(), float("inf")
+        self.asked = self._since = monotonic()
+        self.had = _NEVER  # When its latest wait ended.
+        self._earlier: list[tuple[float, float]] = []
+        self._is_over = False
+
+    def begin(self) -> None:
+        """The script waits for another part."""
+        if self.had != _NEVER and not self._is_over:
+            self._earlier.append((self._since, self.had))
+            del self._earlier[:-_MOST_WAITS]
+            self._since, self.had = monotonic(), _NEVER
 
     def end(self) -> None:
         self.had = min(self.had, monotonic())
+
+    def close(self) -> None:
+        """Further waits are not for anything that the gateway has."""
+        self._is_over = True
+        self.end()
+
+    def waited(self, start: float, end: float) -> float:
+        """Return for how many seconds it was waiting between these times."""
+        waits = *self._earlier, (self._since, self.had)
+        return sum(max(0.0, min(had, end) - max(since, start)) for since, had in waits)
 
 
 class Line:

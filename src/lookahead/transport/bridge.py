@@ -157,11 +157,14 @@ class AsyncAnswer:
 
     async def _end(self) -> None:
         """The thread has ended with the whole answer, but the record has a wait here."""
+        self.line.handover.begin()
         try:
             await self._errand.go_on()
         except BaseException:
             self.close()
             raise
+        finally:
+            self.line.handover.end()
 
     async def _next(self, step: str = _READ) -> Any:
         if self._is_closed:
@@ -175,6 +178,7 @@ class AsyncAnswer:
 
         self.line.deadline = transport.trios_deadline()
         self.line.callers = [] if self._has_head else origin.callers()
+        self.line.handover.begin()
         self._asks.put((step, deliver))
         try:
             _awaited.add(ready)

@@ -37,6 +37,14 @@ _CUT_SHORT = (
 )
 
 
+class Loop:
+    """One call of a library's function that retries or polls."""
+
+    def __init__(self, offset: int = 0, reading: int = 0) -> None:
+        self.offset, self.reading = offset, reading  # Where in its code it first read the clock, and what.
+        self.lost_before = 0.0  # Seconds, in the run's earlier attempts.
+
+
 class Deadlines:
     def __init__(self, gateway: stalls.Gateway) -> None:
         self._gateway, self._steps = gateway, gateway.steps
@@ -86,21 +94,29 @@ class Deadlines:
         if (lost := stalled + slot_waits.lost(calls, now)) >= _LEAST:
             self._steps.park(_CUT_SHORT.format(lost), origin.line(), DEADLINE)
 
-    def lost_to_library(self, seconds: float) -> float:
-        """Return how many of the last `seconds` this strand has lost to the runtime. It is the same on replay."""
+    def lost_to_library(self, loop: Loop, seconds: float) -> float:
+        """Return how many of this loop's `seconds` its strand has lost to the runtime. It is the same on replay."""
+        is_replayed = True
 
         def lost() -> float:
+            nonlocal is_replayed
+            is_replayed = False
+            if self._steps.expects_steps():  # An earlier release got past this point by the true time.
+                return 0.0
             gateway, since, name = self._gateway, monotonic() - seconds, self._steps.strands.current().name
             calls = gateway.link.slot_waits.covered(name, since)
             calls = [call for call in calls if call.makers[-1] == name or call.maker_began >= since - _SKEW]
             stalled = self._ask(seconds, calls) if calls or stalls.is_in_doubt(gateway, seconds) else 0.0
-            moved = 0.0 if gateway.is_local else max(0.0, self._began - since)
+            moved = loop.lost_before if gateway.is_local else max(0.0, self._began - since)
             waited = slot_waits.lost([slot_waits.with_lateness(call, since + stalled) for call in calls], since)
             return min(seconds, max(stalled, moved) + transfers.seconds_since(since) + waited)
 
         if seconds < LEAST_DELAY or self._steps.detached or stalls.is_amid_message(sys._getframe()):
             return 0.0
-        return self._steps.readings.recorded("lost time", lost)
+        found = self._steps.readings.recorded("lost time", lost)
+        if is_replayed:
+            loop.lost_before = found
+        return found
 
     def may_be_any(self) -> bool:
         """Tell whether the script may have compared any of its readings, if only to keep a pace."""

@@ -251,6 +251,8 @@ class Response:
         if not self._is_first:
             parts.waits.goes_on()
         asked_at = monotonic()
+        if not self._line:
+            self._handover.begin()
         try:
             part = parts.interrupts.wait(scope, PART, self._next_part)
         except _GivenUp:
@@ -261,6 +263,8 @@ class Response:
             raise
         finally:
             self._reader = None
+            if not self._line:
+                self._handover.end()
             parts.waits.left_call()  # The time spent on this was no wait of the script's own.
         self._taken += 1
         self._note_event(part, monotonic() - asked_at)
@@ -382,6 +386,7 @@ class Response:
 
     def _await_hang_up(self, seconds: float) -> None:
         """Returns only if the script does not. The timer that makes it may be among the waits yet to be replayed."""
+        self._handover.close()
         parts, deadline = self._parts, held_until(monotonic(), seconds, self._line.deadline if self._line else 0)
         while not self._is_given_up and (monotonic() < deadline or self._steps.order.awaits_timer()):
             parts.link.wait(lambda: self._is_given_up, monotonic() + _LOOK_SECONDS, self._step.key)
@@ -518,6 +523,7 @@ class Response:
     def _pass_on(self) -> Part:
         """The next part of a response that is too large to save."""
         parts, key = self._parts, self._step.key
+        self._handover.close()
         if self._direct:
             return next(self._direct)
         if self._fetch:

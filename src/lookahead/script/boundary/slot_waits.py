@@ -85,7 +85,7 @@ class SlotWaits:
         for call in calls:
             if call.ended == inf and call.key and call.key not in self._open_keys:
                 call.ended = now
-        return [call for call in calls if call.ended >= since]
+        return [call for call in calls if call.ended >= since or (call.handover and call.handover.had >= since)]
 
     def _sweep(self) -> None:
         for key in list(self.by_key)[:-_MOST_ENDED]:
@@ -156,9 +156,9 @@ def with_lateness(call: Times, since: float = -inf) -> Times:
         return call
     from copy import copy
 
-    late, had = copy(call), min(call.handover.had, monotonic())
+    late = copy(call)
     late.needed = min(call.needed, max(call.handover.asked, min(since, call.heard)))
-    late.left = max(call.left, call.heard) + max(0.0, had - max(call.answered, call.heard, since))
+    late.left = max(call.left, call.heard) + call.handover.waited(max(call.answered, call.heard, since), monotonic())
     late.ended = max(call.ended, call.handover.had)
     return late
 

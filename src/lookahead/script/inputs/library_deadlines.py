@@ -9,6 +9,7 @@ from __future__ import annotations
 
 from lookahead.core.messages import LEAST_DELAY
 from lookahead.process import origin
+from lookahead.script.boundary.deadlines import Loop
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -38,23 +39,23 @@ class Clock:
         """Return what this frame is to get for a true reading, in nanoseconds."""
         loops, place = self._recorder.strands.current().loops, origin.place(frame)
         own = self._name(frame)
-        if own in loops and loops[own][0] >= frame.f_lasti:  # Another call has the address of an earlier one.
+        if own in loops and loops[own].offset >= frame.f_lasti:  # Another call has the address of an earlier one.
             del loops[own]
         first = loops.get(own)
         if not first and frame.f_back and "deadline" in frame.f_code.co_varnames[: frame.f_code.co_argcount]:
             first = loops.get(self._name(frame.f_back))
         elif not first:
-            loops[own] = frame.f_lasti, reading
+            loops[own] = Loop(frame.f_lasti, reading)
             if len(loops) > _MOST_LOOPS:
                 del loops[next(iter(loops))]
-        if not first or (seconds := (reading - first[1]) / 1e9) < LEAST_DELAY:
+        if not first or (seconds := (reading - first.reading) / 1e9) < LEAST_DELAY:
             return reading
         with self._recorder.steps.quiet:
             from lookahead.script.boundary.comparisons import decisions_at
 
             if not decisions_at((place,)).are_any:
                 return reading
-        return reading - round(self._recorder.overdue.deadlines.lost_to_library(seconds) * 1e9)
+        return reading - round(self._recorder.overdue.deadlines.lost_to_library(first, seconds) * 1e9)
 
     def _name(self, frame: FrameType) -> tuple[int, ...]:
         return object.__hash__(self), object.__hash__(frame.f_code), object.__hash__(frame)
@@ -70,7 +71,8 @@ def hold_tenacity(steps: Steps, deadlines: Deadlines, tenacity: Any) -> None:
         if (seconds := plain.__get__(self)) is None:
             return None
         if vars(self).get("_lookahead_lost", (None,))[0] != seconds:
-            self._lookahead_lost = seconds, deadlines.lost_to_library(seconds)
+            loop = vars(self).setdefault("_lookahead_loop", Loop())
+            self._lookahead_lost = seconds, deadlines.lost_to_library(loop, seconds)
         return float(seconds - self._lookahead_lost[1])
 
     steps.strands.keep_originals(state, "seconds_since_start")
