@@ -208,3 +208,18 @@ finally:
     attempts.write(HEAD + source)
     assert "KeyboardInterrupt" in attempts.run(env={"CRASH": "1"}).stderr
     assert attempts.finish() == "(1,)\n"
+
+
+def test_a_run_can_park_while_the_support_for_sqlite_is_half_imported(attempts):
+    attempts.write("""
+        @tool
+        def step(is_resumed):
+            pass
+
+        name, is_resumed = "lookahead.script.files.databases.connections", "CRASH" not in os.environ
+        if is_resumed:
+            sys.modules[name] = type(sys)(name)
+        step(is_resumed), crash()
+    """)
+    attempts.crash()
+    assert "AttributeError" not in attempts.park()
