@@ -60,3 +60,18 @@ held-back commit and the wait for one of three connections. The gain is that a w
 Putting deposals on the saves' pool was a mistake, which the table shows: the saver had closed a write's group before it found no connection free.
 
 Restarting, releasing or cancelling several runs still locks them in order, and may wait. Those runs' attempts are ending, and no other run's save waits with them.
+
+## A try at breaking it
+
+A model that had not written this read it, and ran faults against it on a very busy machine.
+
+| Found | Mended by |
+|---|---|
+| Three statements that waited for one locked run kept all of their pool's connections, so that gateway could depose nobody. The lock may be a paused gateway's, which its deposal frees. | After a lock timeout, a statement gives its connection to the next lane, and keeps its own lane's turn. |
+| A postponed draft could share its next write, and then went whole however large it was. | A write of over 16 MiB always goes in pieces. |
+| `lookahead chaos` could not stage `usurp:gateway`. It stalled beats by locking `gateways`, which saves now read. Two of its planted bugs no longer fitted the code. | Its lock admits readers, and a sweep takes a weak lock by which it is stalled. The bugs were planted anew. |
+
+One store took about 19,000 saves in four runs, beside other writes and reads, while its statements were cancelled and ended at random, its settings reloaded, its runs
+locked and its only replica stopped 24 times. Nothing begun without a replica was confirmed before that returned, and no row was lost or out of order.
+
+psycopg's pipeline would not do in place of `store.link`: each `execute` sends its statement and may return to the event loop, and each `sync` waits for the answers.

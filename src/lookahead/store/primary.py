@@ -56,10 +56,6 @@ Pool = asyncio.LifoQueue[Link | None]
 """The connections that are idle, and a None for each one that may yet be opened."""
 
 
-class _Locked(Exception):
-    """A statement has waited too long for a lock. Other lanes get its connection first, since one may free the lock."""
-
-
 def new_pool(size: int) -> Pool:
     pool = Pool()
     for _ in range(size):
@@ -219,18 +215,19 @@ class Lane:
             try:
                 async with self._turns:
                     while True:
-                        with contextlib.suppress(_Locked):
-                            return await self._try(statement, values, barrier)
+                        if (rows := await self._try(statement, values, barrier)) is not None:
+                            return rows
             except _DAMAGE as error:  # Other statements go on meanwhile, and this one waits for another primary.
                 if not awaits_repair:
                     raise
                 self._primary.complain(f"the disk of the store's primary is damaged: {_first_line(error)}")
                 await asyncio.sleep(_MENDING_SECONDS)
 
-    async def _try(self, statement: str, values: Any, barrier: bool) -> Rows:
+    async def _try(self, statement: str, values: Any, barrier: bool) -> Rows | None:
+        """Return None after a lock timeout. Other lanes then get the connection first, since one may free the lock."""
         link = await self._free.get()
         # The driver answers a cancellation by asking the server to stop, and waits for a server that may be gone.
-        answer: asyncio.Future[Rows] = asyncio.shield(
+        answer: asyncio.Future[Rows | None] = asyncio.shield(
             self._primary.spawn(self._run(link, statement, values, barrier, lambda: answer.cancelled()))
         )
         return await answer
@@ -245,7 +242,7 @@ class Lane:
 
     async def _run(
         self, link: Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
-    ) -> Rows:
+    ) -> Rows | None:
         delay, seconds = 0.0, self._seconds
         try:
             while True:
@@ -268,7 +265,7 @@ class Lane:
                         await link.confirm(seconds)
                         if seconds > self._seconds:  # It would lose the patience that a slow disk needs.
                             continue
-                        raise _Locked from error
+                        return None
                     if seconds > self._seconds:
                         await link.execute(_CONFIGURE, None, self._seconds)
                     return rows
