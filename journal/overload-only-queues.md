@@ -73,7 +73,7 @@ No real load was watched until its queue was empty. That the cluster drains is s
 ## Why runs parked
 
 - **A side effect was on its way when its gateway was frozen and then killed.** Nobody can know its outcome, so the park is right. The load loses a zone, and one or two runs are in that state.
-- **A side effect timed out while it connected,** when other work starved the load's model server. It was blamed on guesses and parked, though nothing had been sent, and went on 2 s later. Such a call now goes again in place, but the last load still had such parks.
+- **A side effect timed out while it connected,** when other work starved the load's model server. It was blamed on guesses and parked, though nothing had been sent, and went on 2 s later. Such a call now goes again in place. The last load still had such parks, for which see below.
 
 ## A lost zone
 
@@ -90,3 +90,27 @@ Reading many records in one statement had landed by then. Under `collapse.py`, 1
 
 The aims of 10 s and 2 s are missed. In the first run, the failover took 3.4 s, in which no result can be saved. The zone's runs were all adopted or placed 12 s after the loss, most within 6 s.
 The rest is calls that died with their sender and were made again, which take up to 39 s here.
+
+## Trying to break it
+
+A model that had not written it ran real scripts on a cluster with one gateway and two runners. These are single runs, at load averages of 130 to 480.
+
+| Load | At `9f26cc19` | With permits | Mended |
+|---|---|---|---|
+| 450 scripts that sleep: all are live after | 17 s | 48 s | No. It holds at 256 for 35 s, on purpose. |
+| 20 scripts make quick calls, and then 400 to 450 make one long call: all are live after | 21 s | Still 224 after 150 s | 71 s |
+| Another submitter's run, beside 330 that run a command | Not run | 25 s | 3 to 13 s |
+| Another team's run, beside the same | Not run | 2 and 5 s | |
+| `lookahead bench --profile light --scale 0.5 --work 0`, 43 runs, both at once on the same crowded cores: median speedup | 1.3 | 1.7 | |
+| A frozen runner, a frozen gateway and a killed gateway are noticed after | 1.9, 1.5 and 0.7 s | 2.4, 2.2 and 0.3 s | |
+
+The last row is on one machine, where a process's state is evidence. Silence alone was not timed.
+
+- **The usual pace outlived the runs that had shown it.** It faded in 60 s, so a pace fifty times lower was a lull for five minutes, on an idle gateway. It is now forgotten once four fifths of the live runs have been others for 35 s.
+  Letting it fade in 10 s once half were others failed: after a takeover, a slow provider took 132 live runs to 426 on the virtual clock. With four fifths, that fading still held a real batch for over 100 s.
+  The rule that was kept left the live runs unchanged in all 24 seeded loads.
+- **Only another team could pass a batch that had used up the permits.** Now any line with no run going can, one a second, at a gateway that is at ease.
+- **The parks that were blamed on guesses** were side effects that timed out again as they connected. After the second try, or the fourth on a fleet, the timeout was no longer hidden but still blamed.
+  That was reproduced on the virtual clock, and not under `collapse.py`. Such a call now gets up to 13 tries.
+- **A tenth of a large machine is much memory.** With 12 of 128 GiB free, each runner took one script. A container's cache of paths also counted as used. Both were found by reading, and tested with stand-in files.
+- **The new port failed on a kernel without IPv6,** if its name had such an address too. That was also found by reading.

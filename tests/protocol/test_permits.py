@@ -64,7 +64,7 @@ class Gateway(Host):
         self.world, self.name, self._unsaved = world, name, deque()
         hub = SimpleNamespace(gates={}, counters=Counter(), saver=SimpleNamespace(oldest_wait=self._oldest_wait))
         fleet, turns = SimpleNamespace(room=lambda enough: enough), Turns()
-        admission = MagicMock(deal=lambda lines, most, places: turns.deal(lines, most), expect=lambda *_: None)
+        admission = MagicMock(deal=lambda lines, most, places=None: turns.deal(lines, most), expect=lambda *_: None)
         admission.forget, admission.programs = lambda _: None, {JOB.program: None}
         tenancy = SimpleNamespace(is_shared=False, open_lines=list, places=lambda *_: None)
         queue = SimpleNamespace(claim=world.claim, sweep=AsyncMock())
@@ -195,6 +195,26 @@ def test_an_idle_cluster_starts_a_burst_at_once_and_a_batch_soon_has_a_thousand_
         assert world.live > 1000
 
     virtually(burst)(0, gateways=1, call_cpu=0.0001, row_seconds=0.0, run_cpu=0.0)
+
+
+@pytest.mark.parametrize(("strain", "taken"), [(0.0, 1), (1.0, 0)])
+def test_anothers_run_does_not_wait_for_a_batch_to_show_its_cost(strain, taken):
+    async def overtake(world):
+        async def claim(most, deal):
+            batch = Line(0, "batch", JOB.program, world.queued, 0, world.live)
+            dealt.update(got := deal([batch, Line(0, "other", JOB.program, 5, 0, dealt.total())], most))
+            return [Claim("other", 1, JOB, {}, Crashes())] * got.total()
+
+        [gateway], dealt = world.gateways, Counter()
+        world.slowdown, world.queued = 100, 1000
+        await world.offer(0, 10)
+        assert gateway.spare(1) == 0
+        gateway._queue.claim, gateway.strain.permits.observe = claim, lambda _: None
+        gateway.strain.permits.strain = strain
+        await world.offer(0, 3)
+        assert dealt.total() == dealt[Line(0, "other", JOB.program, 5, 0, 0)] == taken
+
+    virtually(overtake)(0, gateways=1)
 
 
 @pytest.mark.parametrize("fault", ["the provider is slow", "the store stalls"])

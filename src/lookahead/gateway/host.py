@@ -40,6 +40,7 @@ _CLAIM_PAGE = 200
 _LONG_QUEUE = 8  # For each gateway.
 _FULL_SHARE = 0.75  # The rest of a full share is empty seats and the reserve.
 _HELD_BACK_SECONDS = 0.1  # Between looks at a queue whose runs the quotas cannot feed.
+_NEWCOMER_SECONDS = 1.0  # Between runs that are claimed with no permit.
 _CLAIM_DUTY = 0.25  # With a very long queue, looking at it takes at most this share of the time.
 _SET_ASIDE = (
     "it was set aside, because {count} runners died while it was at the same point. The last time, {last}. "
@@ -82,7 +83,7 @@ class Host:
         self._queue, self._hub, self._fleet, self._quotas = queue, hub, fleet, quotas
         self._outcomes, self._spawn = outcomes, spawn
         self._admission, self.tenancy = admission, tenancy
-        self._claim_at = 0.0
+        self._claim_at = self._newcomer_at = 0.0
         self._moved = 0
         self.owned: dict[str, _Owned] = {}
         self._finishing: Counter[str] = Counter()  # Stopped attempts that may still save an outcome.
@@ -191,6 +192,8 @@ class Host:
                 permitted = self._room_to_claim()
                 if (room := max(permitted, self._room_for_moved_runs())) > 0:
                     await self._claim(min(room, -(-self._queued // self._gateways)), permitted)
+                elif loop.time() >= self._newcomer_at and self._has_time_for_newcomer:
+                    await self._claim_newcomer()
 
     async def _claim(self, most: int, permitted: int) -> None:
         """Claim runs from the queue. Beyond the `permitted`, take only those that were going."""
@@ -218,6 +221,25 @@ class Host:
         pause = min(1.0, max(pause, looked / _CLAIM_DUTY - looked)) if self._queued else 0.0
         self._claim_at = loop.time() + pause
         loop.call_later(pause + 0.002, self._work.set)  # Some loops round a timer down.
+
+    @property
+    def _has_time_for_newcomer(self) -> bool:
+        is_waiting = not self.draining and self.strain.awaits_permits(len(self.owned))
+        return is_waiting and self._fleet.room(self._unplaced + 1) > self._unplaced
+
+    async def _claim_newcomer(self) -> None:
+        """Claim one run of a line that has none going, with no permit, so that it does not wait behind a batch."""
+
+        def deal(lines: Sequence[Line], most: int) -> Counter[Line]:
+            lines = [it._replace(queued=0, returning=0) if it.running else it for it in self.tenancy.open_lines(lines)]
+            return self._admission.deal(lines, most)
+
+        loop = asyncio.get_running_loop()
+        began = loop.time()
+        async with self._claiming:
+            for claim in await self._queue.claim(1, deal):
+                self._adopt(claim)
+        self._newcomer_at = began + max(_NEWCOMER_SECONDS, (loop.time() - began) / _CLAIM_DUTY)
 
     async def reconcile(self) -> None:
         """Let go of runs that the store says are not ours, and queue those whose claim we never heard back from."""

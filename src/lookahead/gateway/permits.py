@@ -23,6 +23,7 @@ _RISING_SECONDS, _FADING_SECONDS = 1.0, 3.0  # Load is believed sooner than reli
 _FULL_CORE = 0.9
 _GAIN_WHEN_BUSY = 0.25  # Work batches by itself as the load rises, so even a full core may carry some more.
 _SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may guess.
+_AT_EASE = 0.5  # A strain.
 _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
 _MOST_STORE_STRAIN = 1.5  # A failover says nothing about the load, and must not be remembered for long.
 _PACE_SECONDS, _USUAL_SECONDS = 2.0, 60.0
@@ -86,6 +87,10 @@ class Permits:
         else:
             self._ceiling = max(most, ON_TRUST)
         self.most = max(LEAST, most)
+
+    @property
+    def is_at_ease(self) -> bool:
+        return self.strain < _AT_EASE and self._busy < _FULL_CORE
 
     def room(self, runs: int) -> int:
         """Return how many new runs may start beside so many live ones."""
