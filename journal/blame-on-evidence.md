@@ -51,3 +51,12 @@ So among more than three quotas, a run starts with seats in those that a fifth o
 | A seat only from the first call | 10.0 s |
 | Seats by program, counting its runs from the first that came to that quota | 18.5 s, since each first use seated the next few runs |
 | **Seats by program, counting all its runs** | **9.6 s** |
+
+## What a model that had not written it found
+
+On a real cluster, a stream that was cut with no error reached the script in 2 of 4 runs in which its four neighbours were cut too. The run exited with 0. A call's crowd was counted only when something was
+heard of it. A guess that left first, came in one piece and ended last had a crowd of 1, so failures seemed as common in small crowds as in large ones. A virtual clock showed the same.
+The provider's account now keeps its peaks, and a crowd is the true most. The real cluster was not tried again after that.
+
+`lookahead bench` with 1% of streams cut and 1% of calls failing, at 3,000 runs an hour, had no park and no wrong run: 54 runs under 50 slots, and 36 with no quota. Its three cores were
+overloaded, so at most 46 model calls were in flight, and its times say nothing.

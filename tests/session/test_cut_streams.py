@@ -36,11 +36,11 @@ class Streams(Provider):
         yield Part(key, 1, b"", True, None, ending) if ending is BROKEN else Part(key, 1, ending, True)
 
 
-def last_part(own, others, alone, guesses=3, is_early=False, limit=None):
+def last_part(own, others, alone, guesses=3, is_early=False, limit=None, server=Streams, gap=0):
     """Return the last part that the script gets of its own stream."""
 
     async def scenario():
-        provider, parts = Streams(), []
+        provider, parts = server(), []
         provider.own, provider.others, provider.alone = own, others, alone
         fleet = Fleet(provider, limit=limit)
         script = fleet.script("run")
@@ -51,7 +51,9 @@ def last_part(own, others, alone, guesses=3, is_early=False, limit=None):
             script.guess(["own"])
             await asyncio.sleep(1)
         script.session.receive(Need("own", CALL, script._request("own")))
-        script.guess(script.keys(guesses))
+        for keys in [[key] for key in script.keys(guesses)] if gap else [script.keys(guesses)]:
+            script.guess(keys)
+            await asyncio.sleep(gap)
         await asyncio.sleep(15)
         await fleet.close()
         return [part for part in parts if part.key == "own"][-1]
@@ -122,3 +124,21 @@ def test_a_cluster_asks_again_for_a_spoilt_stream_that_has_had_no_consequence(ha
         return bool(cuts), [part.failure.kind for part in parts if part.key == "own" and part.last]
 
     assert run_virtually(scenario()) == ((False, ["ours"]) if has_printed else (True, []))
+
+
+def test_streams_that_are_cut_together_are_no_answer_in_whatever_order_they_end():
+    class Gathered(Provider):
+        """A guess comes in one piece, as through a runner, and the first to leave is the last to end."""
+
+        async def send(self, key, request, *_, **__):
+            self.log.append(key)
+            head = Head(200, "OK", (("Content-Type", "text/event-stream"),))
+            await asyncio.sleep(0.4 if key == "own" else 5 - 0.1 * len(self.log))
+            if key == "own":
+                yield Part(key, 0, chunk(None), False, head)
+                await asyncio.sleep(3)
+                yield Part(key, 1, b"", True)
+            else:
+                yield Part(key, 0, chunk(None) + WHOLE * (self.log.count(key) > 1), True, head)
+
+    assert last_part(b"", b"", WHOLE, guesses=4, server=Gathered, gap=0.01).failure.kind == "ours"

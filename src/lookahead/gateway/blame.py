@@ -77,6 +77,10 @@ class Blame:
     def guesses_in_flight(self) -> int:
         return max(account.early for account in self._accounts)
 
+    def most_guesses(self) -> int:
+        """Return the most that were in flight since it was sent, also while nothing was heard of it."""
+        return max(account.most_early(self._sent_at) for account in self._accounts)
+
     def is_haunted(self) -> bool:
         return any(account.is_haunted(self._now(), self._now() - self._sent_at) for account in self._accounts)
 

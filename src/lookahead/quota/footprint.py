@@ -7,6 +7,7 @@ hosts. `gateway.blame` judges a call's failure against both.
 from __future__ import annotations
 
 import math
+from bisect import bisect_left
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -50,6 +51,7 @@ class Footprint:
     def __init__(self) -> None:
         self.stake = 0.0  # The last `Retry-After`. Guesses are remembered for so long, and at least for a minute.
         self._flying: dict[Hashable, _Guess] = {}
+        self._peaks: list[tuple[float, int]] = []  # When so many were in flight, and never since. The oldest is first.
         self._surplus = Surplus()
         self._others: list[Summary] = []
         self._longest: dict[Scope, float] = {}  # Of the calls that were answered.
@@ -63,6 +65,9 @@ class Footprint:
 
     def sent(self, guess: Hashable, run: str, now: float, scope: Scope) -> None:
         self._flying[guess] = _Guess(run, scope, now)
+        while self._peaks and self._peaks[-1][1] <= len(self._flying):
+            now = max(now, self._peaks.pop()[0])
+        self._peaks.append((max(now, self._peaks[-1][0]) if self._peaks else now, len(self._flying)))
 
     def promoted(self, call: Hashable) -> None:
         if guess := self._flying.get(call):
@@ -175,6 +180,11 @@ class Footprint:
     def early(self) -> int:
         """How many of the calls in flight were sent as guesses."""
         return len(self._flying)
+
+    def most_early(self, since: float) -> int:
+        """Return the most of those that it has now, or had as one was sent `since` then."""
+        place = bisect_left(self._peaks, (since, 0))
+        return max(self.early, self._peaks[place][1] if place < len(self._peaks) else 0)
 
     @property
     def _memory(self) -> float:
