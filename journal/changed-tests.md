@@ -353,5 +353,7 @@ A model that wrote none of these changes read them. No fault test's limit, timin
 | `script/test_last_moments` | A stop's lines stay, and a park is gone. | As strict: it compares the whole log, where one case compared its start. |
 | `client/test_rows`, half a character | Another message. | Still refused. |
 
+A sample of 131 tests from those folders was also run with the detectors as shipped, on a crowded machine, and none failed because of them.
+
 The two fixes for a shadow that makes no plan are sound as read. A fork's end is noticed from the moment that it connects, and the rests between tries double, so one that can never load costs little.
 A pass that is always at work still ends at its limit on CPU. Neither fix can change a result. The refusal of a half-done import was run only on Python 3.11.
