@@ -28,4 +28,4 @@ The result of a guess now joins the commit that held rows get every 0.1 s, unles
 if the script's leeway covers the delay. [The replay](gateway-replay.md) has what each gains.
 
 The seeded schedules of moves timed out on one seed after this. A park there needs a gateway that lasts 3 s, and their endless faults allowed that only by luck.
-The faults now stop after 200 s, and anything but a park has to end before then.
+The faults still last for 2,000 s. A park may come after them only if no gateway lasted that long, and any other ending has to come within 200 s.

@@ -54,7 +54,7 @@ from lookahead.store.record import part_row
 CALL = Call("ask", "model", "script.py:1")
 REQUEST = Request("POST", "http://server/v1/chat/completions", (), b"")  # A runner may always send this.
 EFFECT = REQUEST._replace(url="http://tools/")
-FAULT_SECONDS = 200  # A script must end amid the faults. Only a park needs a gateway that lasts for 3 s, as few do.
+FAULT_SECONDS = 2000  # A script must end amid the faults, unless it has to park and no gateway lasts for the 3 s wait.
 STEPS = ["read"] * 5 + ["stream", "left", "effect", "own read", "own effect", "slot"]
 
 
@@ -101,7 +101,7 @@ class Wire:
 class World:
     def __init__(self, seed, runner_sends):
         self.runner_sends, self.couriers, self.lines = runner_sends, Couriers(), []
-        self.was_alone = False
+        self.was_alone = self.could_park = False
         self.rng = rng = random.Random(seed)
         self.store, self.server, self.hubs, self.wires = MemoryStore(), Server(rng), [], []
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
@@ -116,7 +116,10 @@ class World:
         return hub
 
     async def orphan(self, key, epoch):
+        attempt = self.latest[0]
         await asyncio.sleep(3)
+        is_owner = attempt is self.latest[0] and not attempt.session.detached
+        self.could_park |= is_owner and asyncio.get_running_loop().time() < FAULT_SECONDS
 
     async def host(self, hub):
         self.store.epochs["run"] += 1
@@ -289,7 +292,8 @@ async def schedule(seed, runner_sends=False):
         record, end = world.store.record("run"), "finished"
         assert (record.trail, record.output[1]) == (world.trail, world.printed)
         assert all(record.parts.get(key, [])[: len(seen)] == seen for key, seen in world.seen.items())
-    assert end == "Park" or asyncio.get_running_loop().time() < FAULT_SECONDS
+    now = asyncio.get_running_loop().time()
+    assert (now < FAULT_SECONDS or not world.could_park) if end == "Park" else now < 200
     assert not faults.done() or faults.result() is None
     assert all(count == 1 for key, count in world.server.sent.items() if "effect" in key)
     assert not errors
