@@ -35,5 +35,21 @@ It is kept in each gateway's memory, beside the allowances. The store would save
 [The replay](gateway-replay.md) has the figures. All 12 recorded workloads proved lines safe, and none had an unsafe one. Runners pay for it: the process that plays
 them went from 0.8 to 1.5 s a script, since they read each packet, where a busy gateway reads a stream once a batch.
 
-## What is left
-Appends to a file that was opened earlier may leave no entry during the stream. Such a line looks safe, and parks if its runner dies and the file has grown.
+## What a model that had not written it found
+It ran 21 scripts on the OpenAI SDK, each with the time in its prompts, and killed a node half way through the third stream.
+
+| The script | Node killed | `9f26cc19` | At first | Now |
+|---|---|---|---|---|
+| Gathers, prints, logs or writes its own files: 17 ways | Runner | Ends | Ends | Unchanged |
+| Writes each word to a shared file in mode `w`, or appends beside a signal handler | Runner | Ends | Parks, in every run | Ends |
+| Gathers twice and then prints, at one line | Runner | Ends | Parks, in the first run only | Unchanged |
+| The same | Gateway | Parks | Not tried | Ends |
+| Prints at a line only for some data | Runner | Ends | Parks, in the first such run | Unchanged |
+
+Those writes leave no entry during the stream, so their lines were never disproved. A request now says whether such a file is open, and a stream that is read then counts as acted on.
+The parks that remain have moved from the gateway's loss to the runner's, and end once the line has printed. Naming a line by its callers would tell a helper's uses apart, and is not built.
+
+`lookahead chaos` had set a healthy run aside: two runners died half a minute apart, each as the script was starting. Only the attempt in between knew that it had got further.
+That is now kept over a restart, and another gateway sees it from the record. On an overloaded machine, a run whose one start took 37 s and spanned two deaths was still set aside, as the rule says.
+
+30,000 random streams in five dialects, damaged and cut at random, gave the same errors, endings and usage as at `9f26cc19`, after every part.

@@ -31,6 +31,7 @@ for prompt in {prompts}:
 """
 PRINT = "print(word, flush=True)"
 TO_FILE = "print(word, file=file, flush=True)"
+HANDLER = "import signal; signal.signal(signal.SIGTERM, print)"
 UNFORESEEN = pytest.mark.xfail(raises=AssertionError, reason="the runner has sent it, so it dies with the runner")
 
 
@@ -118,19 +119,33 @@ def test_a_stream_that_is_acted_on_outlives_its_runner(clustered, model, prompts
     assert len(clustered.calls("notify")) == 3 and model.heard == prompts
 
 
-@pytest.mark.parametrize(
-    "opening", ["open({!r}, 'w')", "signal.signal(signal.SIGTERM, print) and 0 or open({!r}, 'a')"], ids=["w", "a"]
-)
-def test_a_line_that_writes_its_streams_to_an_open_shared_file_never_passes_for_safe(clustered, model, opening):
-    path = clustered.traces.with_name("answers.txt")
-    use = SCRIPT.replace('if prompt == "used":', "if word:")
-    script = use.format(url=f"http://127.0.0.1:{model.server_port}", prompts=["gathered", "used"], use=TO_FILE)
-    clustered.options = ["--sequential"]
-    clustered.start(f"import signal\nfile = {opening.format(str(path))}\n{script}")
-    wait_until(lambda: "used1.1" in str(clustered.seen()))
+def start_writing(model, prompts, mode, preamble=""):
+    """Start a script that writes each word to a file outside its folder, and return that file."""
+    place, path = model.place, model.place.traces.with_name("answers.txt")
+    script = SCRIPT.replace('if prompt == "used":', "if word:")
+    script = script.format(url=f"http://127.0.0.1:{model.server_port}", prompts=prompts, use=TO_FILE)
+    place.options = ["--sequential"]
+    place.start(f"{preamble}\nfile = open({str(path)!r}, {mode!r})\n{script}")
+    wait_until(lambda: "used1.1" in str(place.seen()))
+    return path
+
+
+@pytest.mark.parametrize(("mode", "preamble"), [("w", ""), ("a", HANDLER)], ids=["w", "a beside a handler"])
+def test_a_line_that_writes_its_streams_to_an_open_shared_file_never_passes_for_safe(model, mode, preamble):
+    path = start_writing(model, prompts := ["gathered", "used"], mode, preamble)
     finish_after_runners_death(model)
-    assert path.read_text().split() == [f"{prompt}1.{number}" for prompt in model.heard for number in range(3)]
-    assert model.heard == ["gathered", "used"]
+    assert path.read_text().split() == [f"{prompt}1.{number}" for prompt in prompts for number in range(3)]
+    assert model.heard == prompts
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only appends count as a use of the answer, so it parks later")
+def test_a_stream_that_went_into_a_shared_file_is_not_asked_again_after_its_gateways_death(clustered, model):
+    start_writing(model, ["used"], "w")
+    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    model.goes_on.set()
+    clustered.nodes.start(gateways, wait=True)
+    clustered.finish(75)
+    assert model.heard == ["used"]
 
 
 def test_later_runs_learn_where_streams_are_gathered_and_where_they_are_printed(own_cluster, clustered, model):
