@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
@@ -119,6 +120,15 @@ def test_a_command_that_may_wait_for_an_earlier_change_proves_nothing(provider, 
         os.system("sleep 0.5; grep TracerPid /proc/self/status")
     """)
     assert ("TracerPid:\t0" not in outcome.stdout, outcome.code) == (is_traced, 0), outcome.stderr
+
+
+def test_a_command_that_waits_in_a_read_proves_nothing(watcher):
+    tracer = watcher.attach(20_000, may_wait=False)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as command:
+        wait_until(lambda: psutil.Process(command.pid).status() == psutil.STATUS_SLEEPING)
+        time.sleep(0.5)  # Any longer wait has the same outcome.
+        assert command.communicate(b"ready")[0] == b"ready"
+    assert report(tracer, True)[1] is None
 
 
 def test_a_connection_proves_nothing_and_is_made(traced):
