@@ -60,3 +60,5 @@ The provider's account now keeps its peaks, and a crowd is the true most. The re
 
 `lookahead bench` with 1% of streams cut and 1% of calls failing, at 3,000 runs an hour, had no park and no wrong run: 54 runs under 50 slots, and 36 with no quota. Its three cores were
 overloaded, so at most 46 model calls were in flight, and its times say nothing.
+
+A server that misbehaves at random parked a run at a side effect's bare failure beside copies of lookups. Failures now have to be under 1% likely at the rate of a small crowd. A first such failure beside lookups that outlast the wait still parks.

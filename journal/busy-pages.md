@@ -69,9 +69,9 @@ waits never learns that the server bears guesses. On a virtual clock, for loops 
 | 60 of 2 to 6 s; 10 | 30.5 s | 37.7 s |
 
 A run's side effects now wait for 2 s in all, until one has failed beside guesses. So a long loop at a server that does fail when full can park, unless the script retries.
-They spend gained time, less what a fan has gained, which does not add up. With none gained they wait only for a lookup with odds of 1, which the script would have waited longer for.
-Spending gained time alone was rejected: a loop's first side effect has none, so a server's own 500 there would park a run that the last release finished.
-One case stays open. The shadow takes a side effect to raise no exception, so a script that dies of one may have waited for nothing.
+A longer wait is paid from gained time, less what a fan has gained, which does not add up.
+Spending only gained time, 3% of the run's age, or time on lookups with odds of 1 was built and taken out again. Against a server that misbehaves at random, 2 of 10 runs then parked at a failure that was
+the server's own, beside copies of lookups. So a run can still lose 2 s to wrong guesses. Keeping such guesses back after a run's first side effect at that host would need no wait, and is untried.
 
 **False alarms cost more on uneven answers than the figures above say.** Virtual clock, 60 lookups with a median of 1 s, all answers right:
 

@@ -93,9 +93,9 @@ class Crawl:
             await asyncio.sleep(0.005)
         return self._parts.get(need.key)
 
-    async def read(self, item, headers=(), track=()):
+    async def read(self, item, headers=()):
         request = self._get(item)._replace(headers=headers)
-        parts = await self._result(Need(f"{item}.0l.0.0", SEARCH, request, track=track))
+        parts = await self._result(Need(f"{item}.0l.0.0", SEARCH, request))
         check_invariants(self.session)
         body = b"".join(part.data for part in parts)
         return (gzip.decompress(body) if parts[0].head.headers else body).decode()
@@ -227,7 +227,7 @@ def test_a_side_effect_that_cannot_wait_so_long_parks_if_it_fails(failure):
     assert orders(Uneven(prose, others=20, order=lambda site: failure if site.live > 3 else OK)) == ["parked"]
 
 
-def wait_of_order(guess, gained=(), track=()):
+def wait_of_order(guess, gained=()):
     """Return for how long a side effect is kept back beside the slow lookups that `guess` starts."""
 
     class Quick(Site):
@@ -238,7 +238,7 @@ def wait_of_order(guess, gained=(), track=()):
         (run := Crawl(fleet)).guess(gained)
         await asyncio.sleep(5)
         for item in gained:
-            await run.read(item, track=track and (*track, item))
+            await run.read(item)
         guess(run)
         await asyncio.sleep(0.1)
         began = time.monotonic()
@@ -248,25 +248,14 @@ def wait_of_order(guess, gained=(), track=()):
     return play(scenario, Quick(PAGES["no word of load"][0], order=lambda _: OK))
 
 
-@pytest.mark.parametrize(
-    "guess",
-    [
-        lambda run: run.guess([50, 51], odds=0.9),
-        lambda run: run.guess([50, 51], key="{}.0.0.early"),
-        lambda run: (run.guess([50, 51]), run.session.receive(Plan((), {"50.0l.0.0": 0.5}, ("51.0l.0.0",)))),
-    ],
-    ids=["unsure", "copies", "sure no longer"],
-)
-def test_a_side_effect_spends_only_gained_time_on_lookups_that_may_go_unused(guess):
-    assert wait_of_order(guess) < 0.05
-    assert 0.6 < wait_of_order(guess, range(3)) < 0.7
-    assert wait_of_order(guess, range(3), track=(1,)) < 0.05, "calls in a fan gain their time only once"
-    assert wait_of_order(guess, range(40)) < 2.1
+@pytest.mark.parametrize("gained", [(), range(40)])
+def test_a_side_effect_waits_only_briefly_however_much_its_run_has_gained(gained):
+    assert wait_of_order(lambda run: run.guess([50, 51], odds=0.5), gained) < 2.1
 
 
-@pytest.mark.xfail(strict=True, reason="the shadow takes a side effect to raise no error")
-def test_a_script_that_ends_at_a_side_effects_error_has_not_waited_for_later_lookups():
-    assert wait_of_order(lambda run: run.guess([50, 51])) < 0.05
+@pytest.mark.xfail(strict=True, reason="without the wait, a server's own failure would park the run")
+def test_a_side_effect_spends_only_gained_time_on_lookups_that_go_unused():
+    assert wait_of_order(lambda run: run.guess([50, 51], odds=0.5)) < 0.05 * 5
 
 
 def test_a_long_loop_keeps_its_overlap_beside_side_effects():
@@ -305,6 +294,21 @@ def test_a_servers_own_failure_reaches_the_script(failure):
     answers = iter([failure, *[OK] * 9])
     got = orders(Uneven(prose, others=1.5, order=lambda site: next(answers)))
     assert got == [getattr(failure, "status", failure)] + [200] * 9
+
+
+@FAILURES
+def test_a_server_that_often_fails_with_no_guess_there_is_believed_beside_them(failure):
+    async def scenario(fleet):
+        run = Crawl(fleet)
+        for item in range(4):
+            await run.order(item)
+        run.guess(range(1, 10), odds=0.5)
+        await asyncio.sleep(0.1)
+        return await run.order(4)
+
+    answers = iter([OK, failure, OK, OK, failure])
+    site = Uneven(prose, others=60, order=lambda _: next(answers))
+    assert play(scenario, site) == getattr(failure, "status", failure)
 
 
 @FAILURES

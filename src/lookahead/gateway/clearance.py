@@ -1,9 +1,8 @@
 """Keeps a run's early lookups out of the way of its side effects, at a server whose limits nobody has declared.
 
 A side effect cannot be sent again, and its 500 beside guesses looks just like the server's own. So it waits for the
-run's lookups at that server to end, unless side effects are known to succeed there beside as many guesses. The wait is
-paid from what the run has gained, or by the very lookup that it is for: the script would have waited longer for one
-that it is sure to reach. journal/busy-pages.md has its cost.
+run's lookups at that server to end, unless side effects are known to succeed there beside as many guesses. A wait
+beyond the first seconds is paid from what the run has gained. journal/busy-pages.md has its cost.
 """
 
 from __future__ import annotations
@@ -11,19 +10,12 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable
 
-from lookahead.core.identity import is_lookup_key, may_go_stale
 from lookahead.gateway.blame import TOGETHER
 from lookahead.gateway.flight import Flight
 from lookahead.gateway.hosts import Host
 
 _ON_SUSPICION = 2.0  # Seconds that a run's side effects wait in all, until one has failed beside guesses.
 _LOOK_SECONDS, _LATEST_LOOK = 0.01, 0.5
-
-
-def _is_sure(flight: Flight) -> bool:
-    """Tell whether the script takes this very answer on every way that the shadow has found."""
-    is_certain = flight.owner is not None and flight.owner.odds == 1
-    return is_certain and is_lookup_key(flight.key) and not may_go_stale(flight.key)
 
 
 class Clearance:
@@ -41,12 +33,8 @@ class Clearance:
         lookups = [it for it in flights if it.host is host and it.guess and it.started and it.is_lookup]
         if not lookups or congestion.effects.has_borne(congestion.footprint.early):
             return 0.0
-        has_gained = credit > self.fanned
-        if self._waited < _ON_SUSPICION:
-            may_wait = has_gained or any(map(_is_sure, lookups))
-        else:
-            may_wait = has_gained and congestion.effects.has_failed_beside_guesses()
-        if not may_wait:
+        is_worth_more = credit > self.fanned and congestion.effects.has_failed_beside_guesses()
+        if self._waited >= _ON_SUSPICION and not is_worth_more:
             return 0.0
         self._clear_until[host.name], self._held_at = now + _LOOK_SECONDS + TOGETHER, now
         return _LOOK_SECONDS

@@ -14,6 +14,7 @@ _NEARLY = 0.9  # A crowd of this share of another is as large.
 _SMALL = 0.5
 _COMMON = 0.2  # Of the calls in a crowd.
 _RISE = 2.0
+_BY_CHANCE = 0.01  # Failures that are likelier than this at the rate of a small crowd show no rise.
 _ENOUGH = 8
 
 
@@ -46,6 +47,8 @@ class Evidence:
         failures, calls = (each + (not is_counted) for each in self._count(_NEARLY * crowd, float("inf")))
         calm_failures, calm_calls = self._count(0, _SMALL * crowd)
         if failures < least or failures < _COMMON * calls:
+            return False
+        if (calm_failures / max(1, calm_calls)) ** failures > _BY_CHANCE:
             return False
         return failures * max(1, calm_calls) > _RISE * calm_failures * calls
 
