@@ -48,6 +48,13 @@ class LastLines:
             start, others, _ = self._tails.get(found.st_ino, (found.st_size + size - own, 0, 0))
             self._tails[found.st_ino] = start, others + own, tail[2]
 
+    def has_written(self, handle: Handle, data: bytes) -> bool:
+        """Tell whether the stop wrote what the script now adds to the real log, since a buffer had held it back."""
+        text = self.texts.pop(handle.path, b"")
+        if is_there := bool(data) and text.startswith(data):
+            self.texts[handle.path] = text[len(data) :]
+        return is_there
+
     def forget(self, handle: Handle) -> None:
         """The script has gone on."""
         self._tails.pop(handle.backing, None)
