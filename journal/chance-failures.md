@@ -141,3 +141,9 @@ So a busy machine alone should seldom cause it. The park is on the safe side, an
 The stand-in script gave its timeouts of 0.1 and 0.2 s to the connection as well. If the test's process stalled while it connected, the call never reached the simulator,
 and four tests failed. The timeout now applies only to the read. One of them also slept 0.5 s for the timeout, which a stalled gateway rightly puts off, so it now waits for
 the timeout itself. Another had 1 s in which to release a call before its drain ended, and now has 10 s. No assertion changed.
+
+## A helper's child was taken for a neighbour
+
+`test_a_rollback_spares_what_another_thread_has_done_since_the_resume_began` parked once on a crowded machine, since an unknown process "was at work in the same folder".
+That process had gone, so its name is not known. A trace of a like script shows a helper running `ldconfig` in the run's folder just as the first command starts, and the list of neighbours left out only the helpers themselves.
+It now leaves out their children too.

@@ -15,7 +15,7 @@ from support.trees import tree
 from support.waiting import wait_until
 
 from lookahead.record import notes, spool, trail
-from lookahead.script.files import pids, raw
+from lookahead.script.files import neighbours, pids, raw
 
 PRELUDE = """
 import ctypes, json, logging, shutil, sqlite3, subprocess, tempfile, threading
@@ -272,7 +272,7 @@ print(call(0), work())
 def test_ctrl_c_does_not_come_between_a_change_and_its_note(attempts, tmp_path, change):
     source = f"""
 from lookahead.record import notes
-from lookahead.script.files import recorder
+from lookahead.script.files import neighbours, recorder
 plain, times = recorder.Recorder.add, []
 
 def add_note(self, *fields):
@@ -690,6 +690,15 @@ def test_a_rollback_parks_if_another_run_was_at_work_in_the_folder(attempts):
     assert attempts.run(env={"CRASH": "1", "MEANWHILE": meanwhile}).code == -9
     await_end(attempts)
     parks(attempts, "the run other was at work in the same folder")
+
+
+@pytest.mark.parametrize(("argument", "count"), [("runs/r", 0), ("other", 2)])
+def test_a_program_that_a_helper_runs_is_no_neighbour(tmp_path, monkeypatch, argument, count):
+    monkeypatch.setenv("LOOKAHEAD_STATE", str(tmp_path))
+    line = ["setsid", "--fork", "sh", "-c", "sh -c 'echo; read line'; true", str(tmp_path / argument)]
+    with subprocess.Popen(line, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as starter:
+        starter.wait(), starter.stdout.readline()
+        assert len(neighbours.in_folder(f"{tmp_path}/")) == count
 
 
 def test_a_rollback_leaves_a_file_that_another_process_is_writing(attempts):

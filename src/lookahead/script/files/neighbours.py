@@ -24,8 +24,11 @@ def in_folder(root: str) -> list[Neighbour]:
         with suppress(OSError):
             if pid in family or not (posix.readlink(f"/proc/{pid}/cwd") + "/").startswith(root):
                 continue
-            is_runs = proc.lock_limit(pid) >> 40 == 1 or _is_helper(pid, ours)
-            if not (is_runs or ours in proc.ancestors(pid) or _reads_our_output(pid)):
+            above = proc.ancestors(pid)
+            if proc.lock_limit(pid) >> 40 == 1 or ours in above or _reads_our_output(pid):
+                continue
+            # A helper runs `ldconfig` as it loads libseccomp.
+            if not any(_is_helper(one, ours) for one in (pid, *above[:1]) if one not in family):
                 found.append(_state(pid))
     return found
 
