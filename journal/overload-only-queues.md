@@ -114,3 +114,23 @@ The last row is on one machine, where a process's state is evidence. Silence alo
   That was reproduced on the virtual clock, and not under `collapse.py`. Such a call now gets up to 13 tries.
 - **A tenth of a large machine is much memory.** With 12 of 128 GiB free, each runner took one script. A container's cache of paths also counted as used. Both were found by reading, and tested with stand-in files.
 - **The new port failed on a kernel without IPv6,** if its name had such an address too. That was also found by reading.
+
+## On a machine of their own
+
+The release and `23fc76ab` ran in turn, three times each, on 32 cores that ran nothing else. The three loads ran side by side, on nine cores each.
+
+| Load | `9f26cc19` | `23fc76ab` |
+|---|---|---|
+| `collapse.py`: calls a second after the arrivals, of those before the fault | 55 of 95, 49 of 119, 37 of 146 | 183 of 192, 185 of 185, 188 of 185 |
+| The same: live gateways deposed | 39, 30, 36 | None |
+| The same: runs finished by 160 s, of 1,890 | 4, 4, 1 | 288, 295, 298 |
+| The same: runs parked or failed | None | 4, 3, 2 |
+| `goodput.py 15`: runs a second | 4.0, 6.3, 8.0 | 12.9, 4.6, 10.6 |
+| `goodput.py 30`: runs a second | 0.9, 1.4, 1.5 | 12.0, 4.9, 4.2 |
+
+So `collapse.py` passes, and **`goodput.py` does not reliably:** it has a fast state and a slow one, and half of its runs were slow. The slow ones have more live runs and half the calls, like those above in which guesses stopped
+after the model server stalled. That cause was not confirmed, and nor was the reason for the parks. At the end of `collapse.py`, 1,331 to 1,445 runs were still live, with the quota full of needed calls.
+
+An earlier try, at `9d082184`, had all three loads choose the same port, so that only one of them ran each time. It gave 15.3 and 15.2 runs a second of 15 offered, against 8.4 for the release,
+and one pass of `collapse.py`, with 190 of 205 calls. Loads that run side by side may therefore disturb each other, or the changes in between may have cost something.
+Beside them, the twelve workloads got 5.25x, 4.95x and 5.21x, against 5.03x, 5.17x and 5.25x.
