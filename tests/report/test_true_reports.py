@@ -68,6 +68,6 @@ def test_a_park_for_a_wrong_settlement_names_the_line_that_raised(scripts):
         "import os\nfrom lookahead import tool\nvalue = tool(lambda: os.kill(os.getpid(), 9))()\nvalue[0]"
     )
     scripts.cli("run", "--run-id=r", script)
-    scripts.cli("resume", "r")
+    scripts.cli("resume", "--wait", "r")
     said = scripts.cli("settle", "r", "--done", "--value=1", "--wait").stderr
     assert ".py:4: the script raised TypeError" in said
