@@ -35,11 +35,11 @@ from support.stand_in_runner import JOB
 from support.stores import joined
 
 from lookahead.bench.environment import clear_environment
+from lookahead.calls.saver import Saver
 from lookahead.cluster.settings import as_file, postgres_parameters
 from lookahead.core.config import Config, load
 from lookahead.core.messages import Part, Trail
 from lookahead.gateway import upkeep
-from lookahead.gateway.saver import Saver
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cipher import Cipher

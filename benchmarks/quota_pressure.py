@@ -17,10 +17,10 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 from lookahead.bench.environment import clear_environment
+from lookahead.calls.hub import Hub
+from lookahead.calls.session import Session
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Plan, Request
 from lookahead.dialects.size import size_of
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.session import Session
 from lookahead.quota import machine
 from lookahead.quota.limit import Limit, reserve_of
 from lookahead.sim.process import Simulator

@@ -35,8 +35,8 @@ from support.stand_in_runner import JOB
 from support.store_nodes import StoreNodes
 from support.stores import joined
 
+from lookahead.calls.saver import Saver
 from lookahead.core.config import load
-from lookahead.gateway.saver import Saver
 from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.postgres import WRITE_LANES
 

@@ -33,9 +33,9 @@ from support.stand_in_runner import JOB
 from support.store_nodes import StoreNodes
 from support.stores import REPORT, joined
 
-from lookahead.gateway.host import RECONCILE_SECONDS
-from lookahead.gateway.ownership import BEAT_SECONDS
-from lookahead.gateway.saver import Saver
+from lookahead.calls.saver import Saver
+from lookahead.gateway.members.ownership import BEAT_SECONDS
+from lookahead.gateway.runs.host import RECONCILE_SECONDS
 from lookahead.store.base import Kind, Row
 from lookahead.store.postgres import WRITE_LANES
 from lookahead.store.usage import FIGURES, Usage

@@ -10,7 +10,7 @@ import time
 from lookahead.cluster import node
 from lookahead.core import config, wire
 from lookahead.core.messages import Kept
-from lookahead.gateway.attempt import Attempt
+from lookahead.gateway.runs.attempt import Attempt
 from lookahead.web.app import mounter
 from replay.rig import GATEWAY
 

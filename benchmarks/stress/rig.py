@@ -45,8 +45,8 @@ from lookahead.core.membership import Identity, grant
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request, Trail, Trust
 from lookahead.core.nodes import TRYOUT, Alive, Assign, Beat, Ended, Hello, Inquire
 from lookahead.core.presence import LOOK_SECONDS
-from lookahead.gateway.lookout import Lookout
-from lookahead.gateway.ownership import Watch
+from lookahead.gateway.members.lookout import Lookout
+from lookahead.gateway.members.ownership import Watch
 from lookahead.process import proc
 from lookahead.record import trail
 from lookahead.runner.links import Link, Links

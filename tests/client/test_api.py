@@ -19,8 +19,8 @@ from lookahead.core.api import PREFIX, Answer
 from lookahead.core.errors import UsageError
 from lookahead.core.job import MAX_STDIN, Job
 from lookahead.core.messages import Output
-from lookahead.gateway import api
-from lookahead.gateway.tokens import Tokens
+from lookahead.gateway.front import api
+from lookahead.gateway.front.tokens import Tokens
 from lookahead.store.base import Ending, Run
 
 OPERATIONS = ["upload", "submit", "follow", "runs", "run", "rows", "checkout", "cancel", "resume", "other"]

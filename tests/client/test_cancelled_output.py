@@ -4,8 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from lookahead.calls.recorder import Recorder
 from lookahead.core.messages import Output, Trail
-from lookahead.gateway.recorder import Recorder
 from lookahead.runner.backlog import Backlog
 
 pytestmark = pytest.mark.quick

@@ -19,7 +19,7 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.client import Conflict
 from lookahead.core import config
-from lookahead.gateway.actors import Actors
+from lookahead.gateway.members.actors import Actors
 from lookahead.script.children.leftovers import birth
 from lookahead.store.base import Run
 

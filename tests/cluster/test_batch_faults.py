@@ -12,7 +12,7 @@ from lookahead.client import Conflict, UnknownRun, gateways, remote_batches
 from lookahead.client.gateways import Gateways
 from lookahead.cluster.backup import restore
 from lookahead.core.config import load
-from lookahead.gateway.batches import QUEUED_AHEAD
+from lookahead.gateway.front.batches import QUEUED_AHEAD
 
 MARKS = """
     import os, sys, time

@@ -19,7 +19,7 @@ from lookahead.core.api import NoBundle
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
 from lookahead.core.sealing import Seal
-from lookahead.gateway.bundles import Bundles
+from lookahead.gateway.front.bundles import Bundles
 from lookahead.gateway.node import Gateway
 from lookahead.store import compactor, folders, memory
 from lookahead.store.base import Batch, Ending, Kind, Row

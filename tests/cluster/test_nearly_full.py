@@ -17,8 +17,8 @@ from lookahead.cluster.store import StoreNode
 from lookahead.core import bundle
 from lookahead.core.api import Refused
 from lookahead.core.packs import PackAnswer, PackRequest
-from lookahead.gateway.bundles import Bundles
-from lookahead.gateway.packs import PackServer
+from lookahead.gateway.front.bundles import Bundles
+from lookahead.gateway.front.packs import PackServer
 from lookahead.store.files import Files
 from lookahead.store.packs import NoRoom, Packs
 

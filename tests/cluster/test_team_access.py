@@ -1,6 +1,6 @@
 """Every operation and route of a gateway, as each kind of caller meets it.
 
-Whatever `gateway.access` opens to teams needs a line in one of the tables here.
+Whatever `gateway.front.access` opens to teams needs a line in one of the tables here.
 """
 
 import inspect
@@ -19,7 +19,7 @@ from lookahead.core import wire
 from lookahead.core.api import PREFIX
 from lookahead.core.config import load
 from lookahead.core.job import Job
-from lookahead.gateway import access, api
+from lookahead.gateway.front import access, api
 from lookahead.store.base import Kind
 from lookahead.web import app as web_app
 

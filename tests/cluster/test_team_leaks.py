@@ -19,7 +19,7 @@ from lookahead.core.addresses import TEAM_NETWORKS, is_open_to_teams, opened_to_
 from lookahead.core.callers import hash_of
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
-from lookahead.gateway.callbacks import may_call_back
+from lookahead.gateway.front.callbacks import may_call_back
 from lookahead.store.schema import Schema
 from lookahead.store.teams import Teams
 from lookahead.transport.http1 import Server

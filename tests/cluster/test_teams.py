@@ -29,7 +29,7 @@ from lookahead.core.api import PREFIX, Refused
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config, load
 from lookahead.core.errors import UsageError
-from lookahead.gateway import api
+from lookahead.gateway.front import api
 from lookahead.web.api.places import Places
 
 SLEEPS = "import time\nprint('begun', flush=True)\ntime.sleep(3600)"

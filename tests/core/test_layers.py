@@ -16,7 +16,7 @@ LAYERS = [
     "dialects purity workspace",
     "transport quota store",
     "shadow record upstream",
-    "script agent",
+    "script agent calls",
     "runner gateway report",
     "client sim",
     "local cluster",
@@ -47,7 +47,7 @@ def test_a_folder_imports_only_from_lower_layers():
 
 
 def test_gateways_and_reports_read_a_record_without_the_runtime():
-    paths = [*ROOT.glob("gateway/**/*.py"), *ROOT.glob("report/**/*.py")]
+    paths = [*ROOT.glob("gateway/**/*.py"), *ROOT.glob("calls/*.py"), *ROOT.glob("report/**/*.py")]
     assert [path.name for path in paths if "script" in imported_folders(path)] == []
 
 
@@ -72,9 +72,9 @@ def test_the_modules_of_script_import_each_other_one_way():
     graphlib.TopologicalSorter(imports).prepare()  # It raises with the modules of a cycle.
 
 
-def test_the_modules_of_gateway_import_each_other_one_way():
-    imports = imports_in("gateway")
-    assert "lookahead.gateway.interfaces" in imports["lookahead.gateway.flight"]
+def test_the_modules_of_gateway_and_calls_import_each_other_one_way():
+    imports = imports_in("gateway") | imports_in("calls")
+    assert "lookahead.calls.interfaces" in imports["lookahead.calls.flight"]
     graphlib.TopologicalSorter(imports).prepare()
 
 

@@ -14,7 +14,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.identity import FIXED, is_lookup, models_at
 from lookahead.core.job import Job
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.api import Operations
+from lookahead.gateway.front.api import Operations
 from lookahead.report.live import Live
 from lookahead.script.options import settings_for
 from lookahead.script.ordering.exposure import Keys

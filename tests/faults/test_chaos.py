@@ -18,7 +18,7 @@ USURPED = "--fault usurp:gateway --hold 0 0 --gateways 2"
 # For each bug: the file, the text to replace, its replacement, the faults that expose it, and what they then break.
 BUGS = {
     "consume before save": (
-        "gateway/recorder.py",
+        "calls/recorder.py",
         "class Recorder:",
         "def _at_once(save):\n"
         "    def part(self, part, effect, whole, then, *rest, **more):\n"

@@ -11,7 +11,7 @@ from support.waiting import wait_until
 
 from lookahead.core.errors import PARKED
 from lookahead.core.messages import MAX_RESULT
-from lookahead.gateway.ownership import LEASE_SECONDS
+from lookahead.gateway.members.ownership import LEASE_SECONDS
 
 OPENAI = """
 import openai

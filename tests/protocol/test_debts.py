@@ -6,8 +6,8 @@ import pytest
 from support.stand_in_runner import JOB
 from support.stores import joined
 
+from lookahead.calls.stored_answers import creditor_of, id_in
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.stored_answers import creditor_of, id_in
 from lookahead.store.base import Batch, Ending
 from lookahead.store.debt import Debt
 from lookahead.store.debts import StoreDebts

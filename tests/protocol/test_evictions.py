@@ -8,11 +8,11 @@ from support.attempts import MemoryStore
 from support.stand_in_runner import JOB
 from support.virtual import run_virtually
 
+from lookahead.calls.hub import Hub
 from lookahead.core.messages import Trail
-from lookahead.gateway.attempt import Attempt
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.programs import Program
-from lookahead.gateway.witness import Witness
+from lookahead.gateway.runs.attempt import Attempt
+from lookahead.gateway.runs.programs import Program
+from lookahead.gateway.runs.witness import Witness
 from lookahead.record import trail
 from lookahead.store.queue import Claim, Crashes
 

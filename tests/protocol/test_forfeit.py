@@ -4,7 +4,7 @@ import asyncio
 
 from support.waiting import until
 
-SHORT_LEASE = "from lookahead.gateway import ownership; ownership.LEASE_SECONDS = 3"
+SHORT_LEASE = "from lookahead.gateway.members import ownership; ownership.LEASE_SECONDS = 3"
 
 
 async def test_it_hangs_up_on_what_it_can_ask_again_and_not_on_a_side_effect(start_rig, start_sim, replicas):

@@ -3,7 +3,7 @@
 import pytest
 
 from lookahead.core.messages import Call, Exit, Guess, Need, Park, Plan, Request, Trail
-from lookahead.gateway.forms import is_well_formed
+from lookahead.gateway.runs.forms import is_well_formed
 
 pytestmark = pytest.mark.quick
 

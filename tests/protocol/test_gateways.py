@@ -312,7 +312,7 @@ async def test_a_store_stall_ends_no_run_and_stops_no_call(start_rig, start_sim,
 
 FULL_ONCE_ASKED = """
 import os
-from lookahead.gateway.strain import Strain
+from lookahead.gateway.runs.strain import Strain
 observe = Strain.observe
 full = lambda: sys.argv[2] == "gateway1" and os.path.exists(sys.argv[1] + "/full")
 Strain.observe = lambda self, late, busy: observe(self, *(([0.1], 1.0) if full() else ([0.0], 0.0)))
@@ -330,7 +330,8 @@ async def test_a_full_gateway_sheds_runs_to_one_that_has_fewer(start_rig, tmp_pa
 
 CUT_OFF = """
 import asyncio, os
-from lookahead.gateway import host, peers
+from lookahead.gateway.runs import host
+from lookahead.gateway.members import peers
 
 def unless_cut_off(method):
     async def call(*args):

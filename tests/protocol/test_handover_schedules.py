@@ -15,6 +15,8 @@ from support.stand_in_runner import JOB
 from support.virtual import run_virtually
 
 from lookahead.agent.relay import Agent
+from lookahead.calls.couriers import Couriers
+from lookahead.calls.hub import Hub
 from lookahead.core.handover import Adopt, Release
 from lookahead.core.messages import (
     Awaited,
@@ -38,11 +40,9 @@ from lookahead.core.messages import (
 )
 from lookahead.core.nodes import Assign, Envelope, Revoke, Unsent
 from lookahead.core.orders import Counted, Landed, Recount, Send, Steer
-from lookahead.gateway.attempt import Attempt
-from lookahead.gateway.couriers import Couriers
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.programs import Program
-from lookahead.gateway.witness import Witness
+from lookahead.gateway.runs.attempt import Attempt
+from lookahead.gateway.runs.programs import Program
+from lookahead.gateway.runs.witness import Witness
 from lookahead.quota.limit import Limit
 from lookahead.runner import backlog
 from lookahead.runner.sender import Line

@@ -9,13 +9,13 @@ from support.stand_in_runner import JOB
 from support.stores import joined
 from support.waiting import until
 
+from lookahead.calls.saver import Saver
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import ALONE, Call, Exit, Head, Need, Output, Park, Part, Request, Trail
 from lookahead.core.nodes import Ended
 from lookahead.dialects.hints import hints_of
 from lookahead.dialects.reader import Reader
-from lookahead.gateway.saver import Saver
 from lookahead.record import trail
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.cleanup import Cleanup
@@ -224,7 +224,7 @@ async def test_notes_that_every_attempt_adds_are_no_progress(start_rig):
 
 
 async def test_a_fault_in_one_attempt_leaves_its_runners_other_runs_alone(start_rig):
-    rig = await start_rig(patch="import logging; logging.getLogger('lookahead.gateway.attempt').disabled = True")
+    rig = await start_rig(patch="import logging; logging.getLogger('lookahead.gateway.runs.attempt').disabled = True")
     bad, good = await rig.begin("bad"), await rig.begin("good")
     bad.send(Output(1, 100, b"after a gap"))
     assert (await rig.next_attempt()).assign.run == "bad"
@@ -299,7 +299,7 @@ async def test_a_step_whose_earlier_script_stays_silent_parks_and_can_be_settled
 
 
 async def test_a_run_with_a_call_in_flight_starts_again_as_soon_as_a_runner_has_room(start_rig, server):
-    rig = await start_rig(patch="from lookahead.gateway import host; host.ROOM_WAIT_SECONDS = 0.25")
+    rig = await start_rig(patch="from lookahead.gateway.runs import host; host.ROOM_WAIT_SECONDS = 0.25")
     first = await rig.begin("run")
     await rig.add_runner(capacity=0)
     ask(first, server)
@@ -329,7 +329,7 @@ async def test_a_stream_that_a_script_leaves_open_ends_with_it(start_rig, server
 
 @pytest.mark.parametrize("ends", [True, False])
 async def test_a_draining_gateway_serves_a_stream_and_yet_ends(start_rig, server, ends):
-    patch = "from lookahead.gateway import attempt; attempt.FINISH_SECONDS = attempt.NEWS_SECONDS = 0"
+    patch = "from lookahead.gateway.runs import attempt; attempt.FINISH_SECONDS = attempt.NEWS_SECONDS = 0"
     rig = await start_rig(2, patch=patch + ("" if ends else "; attempt.LAST_SECONDS = 1"))
     attempt, _ = await begin_stream(rig, server)
     rig.processes["gateway1"].terminate()

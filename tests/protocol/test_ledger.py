@@ -7,12 +7,12 @@ from collections import Counter
 import pytest
 from support.virtual import run_virtually
 
+from lookahead.calls.couriers import Couriers
+from lookahead.calls.ledger import OWN, Account, Audit, Ledger
 from lookahead.core.machine import Process
 from lookahead.core.orders import Counted, Recount, Send
-from lookahead.gateway.couriers import Couriers
-from lookahead.gateway.ledger import OWN, Account, Audit, Ledger
-from lookahead.gateway.ownership import Reclaim, Watch
-from lookahead.gateway.shares import Pool
+from lookahead.gateway.members.ownership import Reclaim, Watch
+from lookahead.gateway.members.shares import Pool
 from lookahead.store.members import Member, Report
 
 pytestmark = pytest.mark.quick

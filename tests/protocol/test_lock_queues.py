@@ -10,7 +10,7 @@ from support.stand_in_runner import JOB
 from support.stores import REPORT, joined
 from support.waiting import until
 
-from lookahead.gateway.saver import Saver
+from lookahead.calls.saver import Saver
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.primary import Lane
 from lookahead.store.usage import FIGURES, Usage

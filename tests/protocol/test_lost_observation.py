@@ -6,7 +6,7 @@ import pytest
 
 from lookahead import Client
 from lookahead.core.messages import Trail
-from lookahead.gateway.steps import lacks_observation
+from lookahead.gateway.runs.steps import lacks_observation
 from lookahead.record import trail
 from lookahead.record.past import Past
 from lookahead.store.base import Kind

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lookahead.gateway.shares import Share, pools_of, want_of
+from lookahead.gateway.members.shares import Share, pools_of, want_of
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Preempt, Quota, Seated, Start
 from lookahead.store.members import Member, Report

@@ -7,7 +7,7 @@ from support.stand_in_runner import JOB
 from support.stores import REPORT, joined
 from support.waiting import until
 
-from lookahead.gateway.host import Host
+from lookahead.gateway.runs.host import Host
 from lookahead.store import primary
 from lookahead.store.base import Batch, Kind, Row
 from lookahead.store.members import Bid, Member

@@ -14,11 +14,11 @@ import pytest
 from support.virtual import run_virtually
 
 from lookahead.core.job import Job
-from lookahead.gateway.host import Host
-from lookahead.gateway.moves import room_at_ease
-from lookahead.gateway.ownership import BEAT_SECONDS, Watch
-from lookahead.gateway.permits import LEAST, LEAST_GUESSING, ON_TRUST, Permits, Reading
-from lookahead.gateway.strain import Strain
+from lookahead.gateway.members.ownership import BEAT_SECONDS, Watch
+from lookahead.gateway.runs.host import Host
+from lookahead.gateway.runs.moves import room_at_ease
+from lookahead.gateway.runs.permits import LEAST, LEAST_GUESSING, ON_TRUST, Permits, Reading
+from lookahead.gateway.runs.strain import Strain
 from lookahead.store.members import Member, Report
 from lookahead.store.queue import Claim, Crashes
 from lookahead.store.turns import Line, Turns

@@ -11,9 +11,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lookahead.core.machine import Process
-from lookahead.gateway import ownership
-from lookahead.gateway.ownership import BEAT_SECONDS, Depose, Lease, Reclaim, Watch
-from lookahead.gateway.shares import Share, divide, pools_of, want_of
+from lookahead.gateway.members import ownership
+from lookahead.gateway.members.ownership import BEAT_SECONDS, Depose, Lease, Reclaim, Watch
+from lookahead.gateway.members.shares import Share, divide, pools_of, want_of
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Preempt, Quota, Start
 from lookahead.store.members import Member, Report, Want

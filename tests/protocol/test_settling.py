@@ -8,7 +8,7 @@ import pytest
 from lookahead.core.api import Conflict
 from lookahead.core.messages import Park
 from lookahead.core.parking import LOST_RECORD
-from lookahead.gateway.outcomes import Outcomes
+from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.store.base import Ending, Kind, Row
 from lookahead.store.record import Place, place_row
 

@@ -7,7 +7,7 @@ from lookahead.core.messages import Output
 
 
 async def test_a_full_gateway_queues_what_it_is_given_and_another_runs_it(start_rig):
-    full = "from lookahead.gateway.strain import Strain\nif sys.argv[2] == 'gateway1': Strain.room = lambda *_: 0"
+    full = "from lookahead.gateway.runs.strain import Strain\nif sys.argv[2] == 'gateway1': Strain.room = lambda *_: 0"
     rig = await start_rig(2, patch=full)
     for number in range(5):
         await rig.submit(f"run{number}", at="gateway1")
@@ -19,7 +19,7 @@ async def test_a_full_gateway_queues_what_it_is_given_and_another_runs_it(start_
 
 
 async def test_output_of_many_runs_elsewhere_is_read_in_turn(start_rig):
-    rig = await start_rig(2, patch="from lookahead.gateway import follow\nfollow._READS_A_SECOND = 20")
+    rig = await start_rig(2, patch="from lookahead.gateway.front import follow\nfollow._READS_A_SECOND = 20")
     attempts = [await rig.begin(f"run{number}") for number in range(4)]
     client = Gateways(rig.config._replace(nodes=(rig.config.node("gateway2"),)))
     streams = [client.stream("follow", lambda run=attempt.assign.run: (run, (0, 0))) for attempt in attempts]

@@ -11,7 +11,7 @@ from aiohttp.test_utils import RawTestServer
 from support.waiting import until
 
 from lookahead.core import machine
-from lookahead.gateway import callbacks
+from lookahead.gateway.front import callbacks
 from lookahead.store.callbacks import Report
 
 

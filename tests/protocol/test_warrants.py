@@ -10,10 +10,10 @@ from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Identity
 from lookahead.core.nodes import FilePiece, Hello, Outcome, Unsent
-from lookahead.gateway.fleet import Fleet, Machine, Runner
-from lookahead.gateway.programs import Program
-from lookahead.gateway.sizing import cores_for
-from lookahead.gateway.warrants import Warrants
+from lookahead.gateway.front.sizing import cores_for
+from lookahead.gateway.front.warrants import Warrants
+from lookahead.gateway.members.fleet import Fleet, Machine, Runner
+from lookahead.gateway.runs.programs import Program
 from lookahead.runner.roster import Tickets
 from lookahead.store.record import Place
 

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from lookahead.gateway.admission import Crowd, Room
-from lookahead.gateway.places import Places
+from lookahead.gateway.runs.admission import Crowd, Room
+from lookahead.gateway.runs.places import Places
 from lookahead.store.turns import Line, Turns, place
 
 pytestmark = pytest.mark.quick

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lookahead.gateway.admission import Crowd, Room
+from lookahead.gateway.runs.admission import Crowd, Room
 from lookahead.store.turns import Line, Turns, place
 
 pytestmark = pytest.mark.quick

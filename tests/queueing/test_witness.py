@@ -6,8 +6,8 @@ import pytest
 
 from lookahead.core.messages import Arrived, Call, Need, Output, Part, Request, Trail
 from lookahead.core.nodes import Resting
-from lookahead.gateway.programs import Program
-from lookahead.gateway.witness import Witness
+from lookahead.gateway.runs.programs import Program
+from lookahead.gateway.runs.witness import Witness
 from lookahead.record import trail
 from lookahead.store.queue import Crashes
 

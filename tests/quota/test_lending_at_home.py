@@ -2,7 +2,7 @@
 
 import pytest
 
-from lookahead.gateway.shares import Pool, Share, divide, want_of
+from lookahead.gateway.members.shares import Pool, Share, divide, want_of
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import COOLING, Preempt, Quota, Seated, Start
 from lookahead.store.members import Want

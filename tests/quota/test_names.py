@@ -2,9 +2,9 @@
 
 import pytest
 
+from lookahead.calls.scopes import Selectors
 from lookahead.core.errors import UsageError
 from lookahead.core.quotas import check_apart, check_cancellable, selector_of
-from lookahead.gateway.scopes import Selectors
 from lookahead.script.options import settings_for
 
 pytestmark = pytest.mark.quick

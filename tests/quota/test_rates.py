@@ -12,11 +12,11 @@ from support.providers import Fleet, Provider, later
 from support.rated import Metered, SharingFleet, batch
 from support.virtual import run_virtually
 
+from lookahead.calls.scopes import Selectors
 from lookahead.core.errors import UsageError
 from lookahead.core.messages import Request
 from lookahead.dialects.hints import Budget
-from lookahead.gateway.programs import Programs
-from lookahead.gateway.scopes import Selectors
+from lookahead.gateway.runs.programs import Programs
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.limit import Limit, limits_of, parse_quotas
 from lookahead.quota.machine import Quota, Start

@@ -11,13 +11,13 @@ from support.attempts import Attempt, MemoryStore
 from support.providers import CALL, Fleet, Provider, later
 from support.virtual import run_virtually
 
+from lookahead.calls.hub import Hub
+from lookahead.calls.session import Session
 from lookahead.core.machine import Process
 from lookahead.core.messages import Failure, Granted, Guess, Head, Leave, Need, Part, Plan, Put, Request
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.ownership import Reclaim, Watch
-from lookahead.gateway.peers import _signals_of
-from lookahead.gateway.session import Session
-from lookahead.gateway.shares import divide, pools_of, want_of
+from lookahead.gateway.members.ownership import Reclaim, Watch
+from lookahead.gateway.members.peers import _signals_of
+from lookahead.gateway.members.shares import divide, pools_of, want_of
 from lookahead.quota.congestion import Signal
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit

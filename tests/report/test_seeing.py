@@ -6,11 +6,11 @@ import json
 
 import pytest
 
+from lookahead.calls.gate import Gate
 from lookahead.core.messages import Head, Part
 from lookahead.core.settings import Settings
 from lookahead.dialects.reader import Reader
 from lookahead.dialects.text import answer_in, body_of, prompt_in
-from lookahead.gateway.gate import Gate
 from lookahead.quota.limit import Limit
 from lookahead.report.bill import bill_of
 from lookahead.report.explain import findings

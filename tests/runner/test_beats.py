@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from lookahead.core.nodes import BEAT_SECONDS, Beat, Hello
-from lookahead.gateway.fleet import CHECK_SECONDS, Fleet, Machine, Runner
+from lookahead.gateway.members.fleet import CHECK_SECONDS, Fleet, Machine, Runner
 from lookahead.runner.links import IDLE_BEATS, Link, Links
 
 pytestmark = pytest.mark.quick

@@ -11,9 +11,9 @@ from support.virtual import run_virtually
 from lookahead.core.job import Job
 from lookahead.core.nodes import LOST_SECONDS, Beat, Evict, Hello, Prepare
 from lookahead.core.presence import Acknowledgements
-from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
-from lookahead.gateway.ownership import Depose, Watch
-from lookahead.gateway.steps import Steps
+from lookahead.gateway.members.fleet import CHECK_SECONDS, Fleet
+from lookahead.gateway.members.ownership import Depose, Watch
+from lookahead.gateway.runs.steps import Steps
 from lookahead.record import facts, trail
 from lookahead.runner.links import Redial
 from lookahead.store.members import Member, Report
@@ -95,7 +95,7 @@ async def test_a_runner_that_alone_stays_slow_on_crowded_cores_is_relieved_in_th
 
 
 async def test_the_runs_of_a_lost_runner_do_not_all_go_to_the_emptiest(monkeypatch):
-    monkeypatch.setattr("lookahead.gateway.fleet._SHOWING_SECONDS", 1e9)
+    monkeypatch.setattr("lookahead.gateway.members.fleet._SHOWING_SECONDS", 1e9)
     fleet = fleet_in(*[""] * 5)
     for runner in fleet.runners[2:]:
         fleet._hear(runner, Beat(8))

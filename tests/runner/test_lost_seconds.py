@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 from support.virtual import run_virtually
 
+from lookahead.calls.couriers import Courier, Undelivered
 from lookahead.core.messages import Failure, Part
 from lookahead.core.orders import Came
-from lookahead.gateway.couriers import Courier, Undelivered
 from lookahead.runner import stopwatch
 
 pytestmark = pytest.mark.quick

@@ -10,7 +10,7 @@ import pytest
 from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Exit
 from lookahead.core.nodes import Beat, Hello, Prepare, Queued, Usage
-from lookahead.gateway.fleet import Fleet, Machine, Runner
+from lookahead.gateway.members.fleet import Fleet, Machine, Runner
 from lookahead.runner.cgroups import Cgroups
 from lookahead.runner.pressure import Pressure
 

@@ -7,12 +7,12 @@ import pytest
 from support.attempts import MemoryStore
 from support.waiting import until
 
+from lookahead.calls.couriers import Courier
+from lookahead.calls.hub import Hub
+from lookahead.calls.session import Session
 from lookahead.core.messages import Arrived, Call, Kept, Need, Request
 from lookahead.core.orders import READ_ON, Came, Landed, Overran, Send, Steer
 from lookahead.dialects.streaming import place_of
-from lookahead.gateway.couriers import Courier
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.session import Session
 from lookahead.runner.leeway import Leeway
 from lookahead.runner.sender import Sender
 

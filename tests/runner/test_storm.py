@@ -16,8 +16,8 @@ from lookahead.core import channel
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
 from lookahead.core.nodes import LOST_SECONDS, Hello
-from lookahead.gateway.fleet import CHECK_SECONDS, Fleet
-from lookahead.gateway.patience import Patience
+from lookahead.gateway.members.fleet import CHECK_SECONDS, Fleet
+from lookahead.gateway.members.patience import Patience
 from lookahead.runner.setup import setup_from
 from lookahead.runner.starts import Starts
 from lookahead.store.record import Place

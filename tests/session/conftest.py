@@ -3,7 +3,7 @@ import uuid
 import pytest
 from support.attempts import Attempt, MemoryStore
 
-from lookahead.gateway.hub import Hub
+from lookahead.calls.hub import Hub
 
 
 @pytest.fixture

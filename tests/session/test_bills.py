@@ -7,8 +7,8 @@ import pytest
 from support.providers import Fleet, Provider
 from support.virtual import run_virtually
 
+from lookahead.calls.waste import FIRST_TOKENS
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.waste import FIRST_TOKENS
 from lookahead.report.explain import findings
 from lookahead.report.summary import summarise
 

@@ -6,9 +6,9 @@ import json
 import pytest
 from support.providers import CALL, Provider
 
+from lookahead.calls.couriers import Courier
 from lookahead.core.messages import Arrived, Failure, Head, Need, Park, Part, Plan, Request
 from lookahead.dialects.endings import is_complaint
-from lookahead.gateway.couriers import Courier
 from lookahead.local import guess_log
 from lookahead.quota.limit import Limit
 

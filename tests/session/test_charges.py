@@ -10,12 +10,12 @@ import pytest
 from support.providers import Fleet, Provider
 from support.virtual import run_virtually
 
+from lookahead.calls.purse import Purse, Till
 from lookahead.core.budgets import Balance, Budget, usage_cells
 from lookahead.core.messages import Call, Head, Need, Part, Request
 from lookahead.core.prices import Prices
 from lookahead.dialects.reader import Reader
 from lookahead.dialects.size import size_of
-from lookahead.gateway.purse import Purse, Till
 
 pytestmark = pytest.mark.quick
 

@@ -7,8 +7,8 @@ import pytest
 from support.attempts import Attempt, MemoryStore
 from support.virtual import run_virtually
 
+from lookahead.calls.hub import Hub
 from lookahead.core.messages import Failure, Head, Part
-from lookahead.gateway.hub import Hub
 
 
 class Server:

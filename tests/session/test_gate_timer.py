@@ -3,7 +3,7 @@
 import pytest
 import uvloop
 
-from lookahead.gateway.gate import Gate
+from lookahead.calls.gate import Gate
 from lookahead.quota.limit import Limit
 
 pytestmark = pytest.mark.quick

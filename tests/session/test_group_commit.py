@@ -7,8 +7,8 @@ import pytest
 from support.virtual import run_virtually
 from support.waiting import until
 
+from lookahead.calls import saver
 from lookahead.core.messages import Output, Trail, TrailKept
-from lookahead.gateway import saver
 from lookahead.store.base import Kind, Postponed, Row
 
 

@@ -6,8 +6,8 @@ import math
 import pytest
 from support.waiting import until
 
+from lookahead.calls import session
 from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
-from lookahead.gateway import session
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Quota, Start
 

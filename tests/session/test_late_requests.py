@@ -7,9 +7,9 @@ import pytest
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
+from lookahead.calls.couriers import Courier
 from lookahead.core.messages import Arrived, Failure, Granted, Head, Leave, Need, Part
 from lookahead.core.orders import Accepted, Came, Flying, Send
-from lookahead.gateway.couriers import Courier
 from lookahead.quota.limit import Limit
 from lookahead.runner.leeway import Leeway
 from lookahead.runner.sender import Line

@@ -8,9 +8,9 @@ import pytest
 from support.providers import Fleet, Provider, crowd, later
 from support.virtual import run_virtually
 
+from lookahead.calls import bulk
+from lookahead.calls.waste import FIRST_TOKENS
 from lookahead.core.messages import Failure, Head, Part
-from lookahead.gateway import bulk
-from lookahead.gateway.waste import FIRST_TOKENS
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit, reserve_of
 from lookahead.report.summary import summarise

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from support.waiting import until
 
-from lookahead.gateway import hosts
-from lookahead.gateway.queueing import Answer, Queueing
+from lookahead.calls import hosts
+from lookahead.calls.queueing import Answer, Queueing
 
 
 def burst(latencies, width=10**6):

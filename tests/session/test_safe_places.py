@@ -2,9 +2,9 @@
 
 import pytest
 
+from lookahead.calls.history import History
+from lookahead.calls.safe_places import SafePlaces
 from lookahead.core.job import Job
-from lookahead.gateway.history import History
-from lookahead.gateway.safe_places import SafePlaces
 
 pytestmark = pytest.mark.quick
 

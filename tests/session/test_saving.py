@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from support.waiting import until
 
+from lookahead.calls import saver
 from lookahead.core.messages import Exit, Granted, Head, Kept, Leave, Output, Park, Part, Put, Trail, TrailKept
-from lookahead.gateway import saver
 from lookahead.store.base import Kind
 
 EFFECT = "effect.1.0"

@@ -11,8 +11,8 @@ from support.attempts import Attempt, MemoryStore
 from support.providers import check_invariants
 from support.virtual import run_virtually
 
+from lookahead.calls.hub import Hub
 from lookahead.core.messages import Exit, Failure, Head, Leave, Park, Part
-from lookahead.gateway.hub import Hub
 from lookahead.quota.limit import Limit
 
 

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from support.waiting import until
 
+from lookahead.calls.leftovers import Leftovers
+from lookahead.calls.stored_answers import creditor_of, id_in
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.leftovers import Leftovers
-from lookahead.gateway.stored_answers import creditor_of, id_in
 from lookahead.store.debt import Debt
 from lookahead.store.local_debts import LocalDebts
 

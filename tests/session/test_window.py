@@ -6,9 +6,9 @@ import pytest
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
+from lookahead.calls.history import History
+from lookahead.calls.waste import Cost, Waste
 from lookahead.core.messages import Guess, Plan
-from lookahead.gateway.history import History
-from lookahead.gateway.waste import Cost, Waste
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 

@@ -4,9 +4,9 @@ import asyncio
 import json
 from collections import defaultdict
 
+from lookahead.calls.session import Session
+from lookahead.calls.waste import Cost
 from lookahead.core.messages import Arrived, Call, Guess, Kept, Need, Plan, Request
-from lookahead.gateway.session import Session
-from lookahead.gateway.waste import Cost
 from lookahead.store.base import UNFENCED, Kind
 from lookahead.store.record import Record
 from support.waiting import until

@@ -9,10 +9,10 @@ from collections import deque
 from dataclasses import dataclass
 from itertools import count
 
+from lookahead.calls.hub import Hub
+from lookahead.calls.session import Session
+from lookahead.calls.states import DONE, GUESSES, State
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Head, Kept, Need, Part, Plan, Request
-from lookahead.gateway.hub import Hub
-from lookahead.gateway.session import Session
-from lookahead.gateway.states import DONE, GUESSES, State
 from lookahead.quota.fairness import ANYONE
 
 CALL = Call("ask", "model", "script.py:1")

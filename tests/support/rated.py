@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 from lookahead.core.messages import Head, Part, Request
-from lookahead.gateway.shares import Share, plan_quota, pools_of
+from lookahead.gateway.members.shares import Share, plan_quota, pools_of
 from lookahead.quota.fairness import ANYONE
 from lookahead.store.members import Member, Report
 from support.providers import WIRE, Fleet, Script

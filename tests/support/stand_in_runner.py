@@ -22,7 +22,8 @@ JOB = Job(bundle.hash_of(_EMPTY), "script.py", code="one")
 _MAIN = """
 import sys
 from lookahead.core import config
-from lookahead.gateway import node, outcomes
+from lookahead.gateway import node
+from lookahead.gateway.runs import outcomes
 {}
 node.main(config.load(sys.argv[1]), sys.argv[2])
 """

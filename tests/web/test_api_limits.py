@@ -10,8 +10,8 @@ import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from lookahead.core import config
-from lookahead.gateway import api
-from lookahead.gateway.tokens import Tokens
+from lookahead.gateway.front import api
+from lookahead.gateway.front.tokens import Tokens
 from lookahead.web.api import bodies, server
 from lookahead.web.api.calls import Service
 

@@ -15,7 +15,7 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.core import config
 from lookahead.core.errors import UsageError
-from lookahead.gateway.callbacks import PAUSES
+from lookahead.gateway.front.callbacks import PAUSES
 
 SECRET = f"whsec_{base64.b64encode(b'the secret of these callbacks').decode()}"
 

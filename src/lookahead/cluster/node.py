@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
     from aiohttp.web import Application
 
-    from lookahead.gateway.desk import Desk
+    from lookahead.gateway.front.desk import Desk
 
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock.
 

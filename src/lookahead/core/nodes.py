@@ -20,7 +20,7 @@ SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and 
 SOONEST_LOST_SECONDS, LOST_SECONDS = 3.0, 8.0
 ABANDON_SECONDS = 10.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
 SERVING_SECONDS = 0.25
-TRYOUT = 0  # The epoch of an attempt that only tries whether a live run can be replayed: see `gateway.tryouts`.
+TRYOUT = 0  # The epoch of an attempt that only tries whether a live run can be replayed: see `gateway.runs.tryouts`.
 DRAINING_FILE = "draining"  # In its data folder, a runner that drains lists the runs that it is waiting for.
 
 

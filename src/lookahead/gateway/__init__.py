@@ -1,11 +1,4 @@
-"""The gateway: it admits calls under their quotas, and saves their results.
+"""The gateway: it owns runs, admits their calls under the quotas, and saves their results.
 
-Each attempt at a run has a `session`, which keeps one `occurrence` for each key. An occurrence begins as a guess or as
-a needed call, and each try at it is a `flight`, which waits at its quota's `gate` and is then sent: on a cluster
-mostly by the script's runner, which `couriers` follows. The `recorder` saves a result before the script may see it, and
-a side effect's intent before it is sent. All sessions share a `hub`.
-
-On a cluster, the `host` claims runs from the store and places them on the `fleet` of runners. `peers` renews the lease
-under which it may act, moves shares of the quotas, and takes over from gateways that have gone. The `desk` answers
-clients.
+`members` knows the other nodes, `runs` keeps this gateway's runs going, and `front` answers clients. `node` joins them.
 """

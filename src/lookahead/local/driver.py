@@ -19,13 +19,13 @@ from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO
 
+from lookahead.calls.session import Session
 from lookahead.client.local_batches import passed_limit, present_outcome
 from lookahead.client.strays import kill_family
 from lookahead.core import vault, wire
 from lookahead.core.job import CANNOT_INSTALL
 from lookahead.core.machine import allow_most_files
 from lookahead.core.settings import Settings, absolute, run_folder
-from lookahead.gateway.session import Session
 from lookahead.local import again, sidecar
 from lookahead.local.launch import WITHOUT_FOLDER
 from lookahead.store import batches, sqlite

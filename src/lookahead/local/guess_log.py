@@ -10,8 +10,8 @@ import re
 import time
 from pathlib import Path
 
+from lookahead.calls.hub import Hub
 from lookahead.core.settings import run_folder
-from lookahead.gateway.hub import Hub
 from lookahead.quota.rates import WINDOW
 
 _VERSION = 1

@@ -1,7 +1,7 @@
 """The account of the guesses that one provider has had lately, from any run or gateway. It does no I/O.
 
 Each host has one, whatever quota its guesses went under. So has each quota, which may stand for one limit on several
-hosts. `gateway.blame` judges a call's failure against both.
+hosts. `calls.blame` judges a call's failure against both.
 """
 
 from __future__ import annotations

@@ -2,7 +2,7 @@
 
 An answer dies with the node that sent its request. If the script has printed or acted since its start, the resume
 parks. So a request that may be answered with a stream stays with the gateway, which outlives the script, until its
-place in the script has proved safe, in this attempt or in earlier runs: see `gateway.safe_places`.
+place in the script has proved safe, in this attempt or in earlier runs: see `calls.safe_places`.
 """
 
 from __future__ import annotations

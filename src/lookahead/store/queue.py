@@ -60,7 +60,7 @@ class Crashes(NamedTuple):
     progress: int = 0  # How far it had got when the last one began.
     total: int = 0
     reason: str = ""
-    suspicions: int = 0  # Runners that died with it at one point, while it waited for no call: see `gateway.witness`.
+    suspicions: int = 0  # Runners that died with it at one point, while it waited for no call: see `runs.witness`.
     reads: int = 0  # That point, as a count of calls.
     steps: int = 0  # How far its record went when the last of those runners died.
 

@@ -15,9 +15,9 @@ from lookahead.core import callers, tls
 from lookahead.core.callers import OPERATOR, Caller
 from lookahead.core.config import Config
 from lookahead.core.login import vouch
-from lookahead.gateway import access
-from lookahead.gateway.api import waiting_for_store
-from lookahead.gateway.tokens import Tokens
+from lookahead.gateway.front import access
+from lookahead.gateway.front.api import waiting_for_store
+from lookahead.gateway.front.tokens import Tokens
 from lookahead.web.render import VIEWER, page
 from lookahead.web.sign_outs import SESSION_SECONDS, SignOuts
 
@@ -34,7 +34,7 @@ class Access:
 
     @web.middleware
     async def guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Let a request reach a route only if `gateway.access` allows that. `VIEWER` then says whose it is."""
+        """Let a request reach a route only if `gateway.front.access` allows that. `VIEWER` then says whose it is."""
         entry = access.entry_of(request.match_info.route)
         if entry in access.PUBLIC or re.match(_GUARDED_ELSEWHERE, entry) or request.match_info.http_exception:
             return await handler(request)

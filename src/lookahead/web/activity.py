@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.desk import Desk
 from lookahead.report.summary import length, used
 from lookahead.store.history import LEVELS, STEPS, History
 from lookahead.store.record import Span

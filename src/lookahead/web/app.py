@@ -12,7 +12,7 @@ from aiohttp import web
 from lookahead.cluster.health import Readiness
 from lookahead.cluster.peers import answer, open_session
 from lookahead.core.config import Config, Node
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.desk import Desk
 from lookahead.store.history import History
 from lookahead.store.record import Span
 from lookahead.store.search import Search

@@ -12,12 +12,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from lookahead.calls.session import Session
 from lookahead.cluster.health import survey
 from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node, load
 from lookahead.core.errors import UsageError
-from lookahead.gateway.desk import Desk
-from lookahead.gateway.session import Session
+from lookahead.gateway.front.desk import Desk
 from lookahead.quota.machine import State
 from lookahead.store.record import Span
 

@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Histogram,
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.desk import Desk
 from lookahead.quota.congestion import Phase
 from lookahead.store.history import Backlog, History
 from lookahead.store.record import Span

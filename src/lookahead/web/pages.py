@@ -23,8 +23,8 @@ from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.core.kept import LEFT_OUT, File, read_index
 from lookahead.core.superseded import last_try
-from lookahead.gateway.access import as_shown
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.access import as_shown
+from lookahead.gateway.front.desk import Desk
 from lookahead.report import bill
 from lookahead.report.answers import Calls
 from lookahead.report.explain import HEADINGS, findings

@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 
 from lookahead.client.failures import Failure
 from lookahead.core.api import Refused, UnknownRun
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.desk import Desk
 from lookahead.store.base import Run
 from lookahead.store.batches import FAILURES, STDERR_TAIL, BatchStatus
 from lookahead.store.endings import ACTIVE, error_of, outcome_of

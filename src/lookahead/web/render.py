@@ -12,7 +12,7 @@ import jinja2
 from aiohttp import web
 
 from lookahead.core.callers import Caller
-from lookahead.gateway.access import allows
+from lookahead.gateway.front.access import allows
 from lookahead.report.summary import limit_passed
 from lookahead.store.base import Run
 from lookahead.store.endings import exit_code

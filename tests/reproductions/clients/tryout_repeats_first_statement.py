@@ -5,7 +5,7 @@ Trigger: a runner is drained (SIGTERM, `cluster restart`) while the script waits
     SQL statement, in a transaction. It shows wherever a rollback does not undo that: an INSERT into a MyISAM or Aria table,
     `nextval`, `setval`, or a function that calls out. Otherwise it burns ids and takes locks beside the live script.
 Cause: a statement in a transaction is no side effect, so script/replay/steps.py `go_live` only flushes its intent and does not wait.
-    That very intent starts the tryout (gateway/attempt.py `_begin_eviction` asks `_may_evict` before the entry has made the run
+    That very intent starts the tryout (gateway/runs/attempt.py `_begin_eviction` asks `_may_evict` before the entry has made the run
     rooted). The tryout comes to the same statement, and is held only by withholding `TrailKept`, for which it does not wait either.
 Fix: a tryout (notes.LIVES) must stop itself in `go_live` and before `before_live`, as `is_trial` does. And begin no tryout at an entry
     that roots the run.

@@ -5,7 +5,7 @@ Trigger: a runner gets SIGTERM, as in a rolling restart, and its scripts log som
     runner has to read a script's messages a little late, which it does if it is busy, so 16 scripts do this at once.
 Cause: runner/attempt.py `_hear_script` and `_read_pipe` pass on all of the script's messages before the text in its pipe.
     So the gateway gets the notes that count the writes, then the step that begins the tryout, and only then the text.
-    gateway/attempt.py `_hear` saves the notes, holds the rest, and `stop` drops what is held. Replay drops as many writes
+    gateway/runs/attempt.py `_hear` saves the notes, holds the rest, and `stop` drops what is held. Replay drops as many writes
     as were counted (script/output/logged.py), so those lines are never saved.
 Fix: send what is in the pipe of standard error ahead of a note that counts it, or save held `Output` of stream 2 before
     an eviction. The relief of a slow runner goes the same way, and so does a runner that is lost between the two messages.

@@ -123,7 +123,7 @@ def ahead_in_pool(calls: list[Times], own: list[Times], jobs: list[Any]) -> list
 
 
 def learn(calls: list[Times], answer: list[bytes], strand: Strand) -> list[Times]:
-    """Take in what `gateway.delays` says of those calls that it has held back. Return the others that it names."""
+    """Take in what `calls.delays` says of those calls that it has held back. Return the others that it names."""
     by_key, now, others = {call.key.encode(): call for call in calls}, monotonic(), []
     for call in calls:
         call.left = min(call.left, now) if call.key else call.left  # Another gateway may have sent it since.

@@ -20,8 +20,8 @@ from lookahead.core import disk, tls
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config, Node
 from lookahead.core.login import Login
-from lookahead.gateway.api import Operations
-from lookahead.gateway.desk import Desk
+from lookahead.gateway.front.api import Operations
+from lookahead.gateway.front.desk import Desk
 from lookahead.web.api.errors import Rejection
 from lookahead.web.api.places import Places
 from lookahead.web.api.shapes import BatchRetry

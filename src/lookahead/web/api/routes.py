@@ -15,8 +15,8 @@ from lookahead.client.describe import describe, describe_batch, describe_file, d
 from lookahead.core import kept
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD
-from lookahead.gateway.access import as_shown
-from lookahead.gateway.follow import PAST_THE_END
+from lookahead.gateway.front.access import as_shown
+from lookahead.gateway.front.follow import PAST_THE_END
 from lookahead.store.base import Kind, Run
 from lookahead.store.batches import FAILURES, OUTCOMES
 from lookahead.store.endings import ACTIVE, tally_of

@@ -14,8 +14,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from lookahead.core.errors import UsageError
-from lookahead.gateway import access
-from lookahead.gateway.tokens import Tokens
+from lookahead.gateway.front import access
+from lookahead.gateway.front.tokens import Tokens
 from lookahead.web.api import bodies, openapi, shapes
 from lookahead.web.api.calls import Call, Service
 from lookahead.web.api.errors import Rejection, status_of

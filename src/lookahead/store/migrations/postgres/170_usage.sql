@@ -1,4 +1,4 @@
--- Usage and budgets: `gateway.accounts` says how they work.
+-- Usage and budgets: `gateway.runs.accounts` says how they work.
 
 CREATE TABLE usage (
     team text COLLATE "C",

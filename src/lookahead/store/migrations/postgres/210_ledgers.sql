@@ -1,4 +1,4 @@
--- Where each gateway's slots may be in use: see gateway/ledger.py.
+-- Where each gateway's slots may be in use: see calls/ledger.py.
 CREATE TABLE ledgers (
     boot text PRIMARY KEY,
     term bigint NOT NULL,  -- A write from an earlier term of its gateway is refused.

@@ -1,0 +1,138 @@
+"""Where a gateway's slots are in use, written down beforehand, so that its loss locks no more than is in flight.
+
+A *place* is a link to a runner that sends requests, or `OWN` for all other calls. The ledger in the store bounds the
+slots of each quota at each place, and a call that would pass the bound first has it raised. The other gateways close
+the ledger of one that they have given up on, and ask the runners what is still in flight. They free the rest.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
+from typing import TYPE_CHECKING, NamedTuple
+
+from lookahead.calls.couriers import Couriers
+
+if TYPE_CHECKING:  # A local run loads this module too, and may have no psycopg.
+    from lookahead.store.members import Member
+
+Entry = tuple[str, str]  # A quota and a place.
+
+OWN = ""
+_GAP_SECONDS = 0.02  # Between two writes.
+_TRIM_SECONDS = 5.0  # A bound comes down once it has not been reached for so long.
+
+
+class Ledger:
+    """This gateway's own."""
+
+    def __init__(self) -> None:
+        self._used: Counter[Entry] = Counter()  # With the calls that wait.
+        self._peaks: Counter[Entry] = Counter()
+        self._bounds: Counter[Entry] = Counter()  # The store has at least these.
+        self._scripts: Counter[str] = Counter()  # By place. Each has room for one call, so that it seldom waits.
+        self._waiting: dict[Hashable, Callable[[], None]] = {}
+        self._stirred = asyncio.Event()
+
+    def count_script(self, place: str, change: int) -> None:
+        self._scripts[place] += change
+        if change > 0:
+            self._stirred.set()
+
+    def take(self, call: Hashable, entry: Entry, start: Callable[[], None]) -> None:
+        """Count a call that has its slot, and `start` it as soon as the store's ledger covers it."""
+        self._used[entry] += 1
+        self._peaks[entry] = max(self._peaks[entry], self._used[entry])
+        if self._bounds[own := (entry[0], OWN)] and not self._used[own]:  # Runners have taken over from this gateway.
+            del self._bounds[own], self._peaks[own]
+            self._stirred.set()
+        if self._used[entry] <= self._bounds[entry]:
+            start()
+        else:
+            self._waiting[call] = start
+            self._stirred.set()
+
+    def give_back(self, call: Hashable, entry: Entry, rest: float = 0.0) -> None:
+        """Stop counting a call. Its server may work on for `rest` seconds, of which no runner would know."""
+        self._waiting.pop(call, None)
+        self._used[entry] -= 1
+        if rest:
+            self.take(unseen := object(), own := (entry[0], OWN), lambda: None)
+            asyncio.get_running_loop().call_later(rest, self.give_back, unseen, own)
+
+    async def keep(
+        self, quotas: Callable[[], Iterable[str]], write: Callable[[Mapping[Entry, int]], Awaitable[bool]]
+    ) -> None:
+        """Keep the store's copy up to date. `write` says whether the store took it, which a closed ledger does not."""
+        loop = asyncio.get_running_loop()
+        trim_at, written = 0.0, None
+        while True:
+            self._stirred.clear()
+            bounds, covered = self._wanted(quotas()), list(self._waiting)
+            if loop.time() < trim_at:
+                bounds |= self._bounds
+            else:
+                trim_at = loop.time() + _TRIM_SECONDS
+                self._used, self._peaks, self._scripts = +self._used, +self._used, +self._scripts
+            self._bounds &= bounds
+            if bounds == written or await write(bounds):
+                self._bounds, written = bounds.copy(), bounds
+                for call in covered:
+                    if start := self._waiting.pop(call, None):
+                        loop.call_soon(start)
+            else:
+                self._stirred.set()
+            await asyncio.sleep(_GAP_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(trim_at):
+                    await self._stirred.wait()
+
+    def _wanted(self, quotas: Iterable[str]) -> Counter[Entry]:
+        seats = Counter({(quota, place): count for quota in quotas for place, count in self._scripts.items()})
+        return seats | Counter({entry: peak + peak // 4 for entry, peak in self._peaks.items()})
+
+
+class Account(NamedTuple):
+    """The most slots of one quota that a lost gateway's calls may hold."""
+
+    own: int = 0  # Calls that it sent itself, or left to scripts.
+    unheard: int = 0  # Those at runners that have not answered.
+    heard: int = 0  # Those that runners say are still in flight.
+
+
+class Audit:
+    """The ledgers of the gateways that have been given up on."""
+
+    def __init__(self, couriers: Couriers, close: Callable[[Member], Awaitable[Mapping[Entry, int] | None]]) -> None:
+        """`close` fences a gateway's ledger until its next beat, and returns it, or None if it has kept none."""
+        self._couriers, self._close = couriers, close
+        self._ledgers: dict[tuple[str, int], Mapping[Entry, int] | None] = {}  # By boot and term.
+
+    async def accounts(self, lost: Iterable[Member], longest_call: float) -> dict[str, Mapping[str, Account]]:
+        """Return an account of each quota for each of these that has a ledger. Each call asks the runners again."""
+        before, self._ledgers = self._ledgers, {}
+        for member in lost:
+            name = member.boot, member.term
+            self._ledgers[name] = before.pop(name) if name in before else await self._close(member)
+        for ledger in before.values():
+            for _, place in ledger or ():
+                self._couriers.forget(place)
+        kept = ((boot, ledger) for (boot, _), ledger in self._ledgers.items() if ledger is not None)
+        return {boot: self._add_up(ledger, longest_call) for boot, ledger in kept}
+
+    def _add_up(self, ledger: Mapping[Entry, int], longest_call: float) -> dict[str, Account]:
+        sums: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        for (quota, place), bound in ledger.items():
+            if place == OWN:
+                sums[quota]["own"] += bound
+                continue
+            counted, age = self._couriers.recount(place) or (None, 0.0)
+            if counted is None or (counted.flying and age > longest_call):
+                sums[quota]["unheard"] += bound
+            elif counted.has_died:  # Its connections are closed, as a dead gateway's own are.
+                sums[quota]["own"] += bound
+            else:
+                sums[quota]["heard"] += sum(each == quota for each in counted.flying.values())
+        return {quota: Account(**counts) for quota, counts in sums.items()}

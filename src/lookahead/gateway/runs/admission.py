@@ -1,0 +1,186 @@
+"""Which queued runs the quotas can feed. The others stay queued, where they hold no process and no memory.
+
+A quota is full when needed calls, in flight or waiting, are a little more than its slots, or when they wait long.
+Guesses do not count, since they give way. A full quota still lets in the runs of whoever has less than a fair part
+of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
+"""
+
+from __future__ import annotations
+
+import math
+import time
+from collections import Counter, defaultdict
+from collections.abc import Container, Mapping, Sequence
+from typing import NamedTuple
+
+from lookahead.core.quotas import base_of
+from lookahead.gateway.members.peers import Peers
+from lookahead.gateway.members.shares import Share
+from lookahead.gateway.runs.places import Places
+from lookahead.gateway.runs.programs import Program, Programs
+from lookahead.quota.teams import fill
+from lookahead.store.turns import Line, Turns
+
+_OVERFILL = 1.1  # So that a call is ready for each slot that comes free.
+_LONG_WAIT_SECONDS = 2.0  # The provider, or a limit by the minute, is giving less than the slots would.
+_START_SECONDS = 3.0  # For so long, a new script that has not yet needed a quota is expected to.
+_UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gateway for their seats.
+
+
+class Room(NamedTuple):
+    runs: int  # That this gateway may add.
+    slots: float  # Of the whole quota.
+    owed: Mapping[str, int] = {}  # The runs that it may add even so, of each team whose calls do not fill its share.
+
+
+class _Starting(NamedTuple):
+    program: Program
+    team: str
+    needed: Container[str | None] = ()  # The quotas that it has needed so far.
+    until: float = math.inf
+
+
+class _Team:
+    """The lines of one team that may need a quota, of which it is due so many slots."""
+
+    def __init__(self, size: int, lines: Sequence[Line]) -> None:
+        self._size = size
+        self._going = Counter({line: line.running + line.returning for line in lines})
+        self._owners: Counter[tuple[object, ...]] = Counter()
+        self._programs = Counter(line.owner for line in lines)
+        self._submitters = Counter(owner[0] for owner in self._programs)
+        self._wanted: Counter[int] = Counter()
+        self._in_all = self._going.total()
+        for line in lines:
+            self._owners[line.owner] += self._going[line]
+            self._wanted[line.priority] += line.running + line.queued
+
+    @property
+    def is_far_over(self) -> bool:
+        return self._in_all > 2 * self._size
+
+    def is_due(self, line: Line) -> bool:
+        left = self._size - sum(wanted for priority, wanted in self._wanted.items() if priority > line.priority)
+        part = left / self._submitters[line.priority]
+        return self._owners[line.owner] < part or self._going[line] + 1 <= part / self._programs[line.owner]
+
+    def add(self, line: Line) -> None:
+        self._in_all += 1
+        self._going[line] += 1
+        self._owners[line.owner] += 1
+
+
+class Crowd:
+    """The lines that may need one quota, while turns are dealt."""
+
+    def __init__(self, room: Room, lines: Sequence[Line], weights: Mapping[str, float] | None = None) -> None:
+        self._room, self._lines, self._owed = room.runs, set(lines), Counter(room.owed)
+        by_team = defaultdict(list)
+        for line in lines:
+            by_team[line.team].append(line)
+        size = min(room.slots, sum(line.running + line.returning for line in lines))
+        wanted = {team: sum(line.running + line.queued for line in its) for team, its in by_team.items()}
+        parts = fill(size, wanted, weights or {})
+        self._teams = {team: _Team(max(1, int(parts[team])), its) for team, its in by_team.items()}
+
+    def admits(self, line: Line) -> bool:
+        if line not in self._lines or self._room > 0 or self._owed[line.team] > 0:
+            return True
+        team = self._teams[line.team]
+        return team.is_due(line) and not (len(self._teams) > 1 and team.is_far_over)
+
+    def add(self, line: Line) -> None:
+        if line in self._lines:
+            self._room -= 1
+            self._owed[line.team] -= 1
+            self._teams[line.team].add(line)
+
+
+class Admission:
+    def __init__(self, peers: Peers, boot: str) -> None:
+        self._peers, self._boot, self._turns = peers, boot, Turns()
+        self.programs = Programs()
+        self._starting: dict[object, _Starting] = {}  # Runs whose demand the quotas may not show yet.
+
+    def expect(self, run: object, program: Program, team: str = "") -> None:
+        self._starting[run] = _Starting(program, team)
+
+    def started(self, run: object, needed: Container[str | None]) -> None:
+        if starting := self._starting.get(run):
+            self._starting[run] = starting._replace(needed=needed, until=time.monotonic() + _START_SECONDS)
+
+    def forget(self, run: object) -> None:
+        self._starting.pop(run, None)
+
+    def has_room(self, program: str, arriving: int) -> bool:
+        """For one more run, beside so many submits that are under way."""
+        known = self.programs[program]
+        return all(
+            room.runs > arriving for quota, room in self._rooms(one_by_one=True).items() if known.may_need(quota)
+        )
+
+    def deal(self, lines: Sequence[Line], most: int, places: Places | None = None) -> Counter[Line]:
+        weights = self._peers.weights
+        crowds: list[Crowd | Places] = [
+            Crowd(room, [line for line in lines if self.programs[line.program].may_need(quota)], weights)
+            for quota, room in self._rooms().items()
+        ]
+        crowds += [places] if places else []
+
+        def admit(line: Line) -> bool:
+            if not all(crowd.admits(line) for crowd in crowds):
+                return False
+            for crowd in crowds:
+                crowd.add(line)
+            return True
+
+        return self._turns.deal(lines, most, admit, weights, places.take if places else lambda _: True)
+
+    def _rooms(self, one_by_one: bool = False) -> dict[str, Room]:
+        """Each gateway takes only its part of what is free, unless it adds runs slowly enough for others to hear."""
+        now = time.monotonic()
+        self._starting = {run: each for run, each in self._starting.items() if each.until > now}
+        others = [other.report for other in self._peers.members if other.state == "live" and other.boot != self._boot]
+        gateways = 1 + sum(not other.draining for other in others)
+        rooms: dict[str, Room] = {}
+        for share in self._peers.shares:
+            quota = share.pool.quota
+            demand = self._peers.hub.gates[quota].demand()
+            if demand.oldest_wait > _LONG_WAIT_SECONDS:
+                runs = 0
+            elif share.pool.kind == "slots":
+                wants = [other.wants[share.name] for other in others if share.name in other.wants]
+                free = _OVERFILL * share.pool.total - demand.needed - demand.waiting - sum(it.needed for it in wants)
+                starting = sum(
+                    base_of(quota) not in each.needed and each.program.may_need(quota)
+                    for each in self._starting.values()
+                )
+                runs = math.ceil(free / gateways) - starting
+                if one_by_one:
+                    scripts = demand.seats + demand.runs_waiting + sum(it.scripts for it in wants)
+                    runs = max(runs, share.pool.total - scripts)
+            else:
+                runs = _UNSEATED - demand.runs_waiting
+            if share.pool.kind == "slots":  # It comes before the quota's rates.
+                rooms[quota] = Room(runs, share.pool.total, {} if one_by_one else self._owed(share, gateways))
+            else:
+                room = rooms.get(quota, Room(runs, math.inf))
+                rooms[quota] = room._replace(runs=min(runs, room.runs))
+        return rooms
+
+    def _owed(self, share: Share, gateways: int) -> dict[str, int]:
+        """Return how many runs this gateway may add for each team whose needed calls fall short of its due slots.
+
+        Counting runs would not do, since some scripts make many calls at once and others spend most time on other work.
+        """
+        quota, weights, needed = share.pool.quota, self._peers.weights, share.needed_by_team
+        if needed.total() <= share.busy_in_all or self._peers.hub.gates[quota].quota.teams.is_short_of_rate:
+            return {}
+        level = max(part / weights.get(team, 1.0) for team, part in fill(share.busy_in_all, needed, weights).items())
+        starting = Counter(each.team for each in self._starting.values() if base_of(quota) not in each.needed)
+        dues = {team: min(share.busy_in_all, level * weights.get(team, 1.0)) for team in needed}
+        return {
+            team: math.ceil((_OVERFILL * due + math.sqrt(due) - needed[team]) / gateways) - starting[team]
+            for team, due in dues.items()
+            if len(dues) > 1
+        }

@@ -1,0 +1,201 @@
+"""Side effects whose sender was cut off: how long to hope for the outcome, and when an operator may give one."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import NoReturn
+
+from lookahead.core.api import Conflict
+from lookahead.core.handover import Gone
+from lookahead.core.identity import may_be_early
+from lookahead.core.messages import Part
+from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
+from lookahead.core.parking import LOST_RECORD
+from lookahead.gateway.members.actors import Actors
+from lookahead.gateway.members.fleet import Fleet, Runner
+from lookahead.gateway.members.peers import Peers
+from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
+from lookahead.store.postgres import PostgresStore
+from lookahead.store.queue import Queue
+from lookahead.store.record import Place, Record, part_row
+
+log = logging.getLogger(__name__)
+
+PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at work is waited for without limit.
+_NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
+_POLL_SECONDS = 0.25
+_UNPARK_SECONDS = 2.0
+_LAST_OWNERS = 8
+_FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
+
+
+def _may_carry_out(run: Run, record: Record) -> set[int]:
+    """Return the scripts that could have given the run's call an effect since it parked.
+
+    A call that may start early has none. Only a restore parks a run unasked: any other park is the answer to the latest
+    script, which does not make that call afterwards.
+    """
+    park = run.ending.park if run.ending else None
+    if park is None or (park.key or "").startswith(LOST_RECORD):
+        return set(record.places)
+    return set() if park.key and may_be_early(park.key) else record.places.keys() - {max(record.places, default=0)}
+
+
+def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) -> Place | None:
+    """Where an earlier attempt's script ended after the run had parked, unless the operator has been warned.
+
+    The operator may have looked for the call's effect just before that script made it.
+    """
+    if run.ended is None or any(row.kind == Kind.WARNED and row.number == run.epoch for row in rows):
+        return None
+    late = {row.number for row in rows if row.kind == Kind.GONE and row.data and float(row.data) > run.ended}
+    return next((place for born, place in record.places.items() if born in late and born < max(record.places)), None)
+
+
+class Outcomes:
+    def __init__(
+        self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, finishing: Callable[[str], bool]
+    ) -> None:
+        self._store, self._queue, self._peers, self._fleet = store, queue, peers, fleet
+        self.actors = Actors(store, queue, peers, fleet, finishing)
+        self._saving: set[OutcomeKept] = set()
+
+    async def wait(self, run: str, key: str, epoch: int) -> bool:
+        """Return when the store says what became of this intent, or when nobody is left who could say.
+
+        The answer is whether its gateway, which is only silent, could still send it.
+        """
+        sender = await self._queue.owner(run, epoch)
+        places = Record(await self._store.rows(run, [Kind.PLACE])).places
+        place = places.get(max((born for born in places if born <= epoch), default=0))
+        async for _ in self._while_hopeful(run, lambda: self.actors.is_silent(sender) or self._runner_is_silent(place)):
+            record = await self._read(run, key)
+            if record.whole(key) or key not in record.intents:
+                return False
+        return self.actors.is_silent(sender)
+
+    async def await_stream(self, run: str, epoch: int, key: str) -> list[Part]:
+        """Return a stream that an owner before this epoch has read to its end, or nothing once none of them will."""
+        senders = {await self._queue.owner(run, earlier) for earlier in range(epoch)[1:][-_LAST_OWNERS:]}
+        async for _ in self._while_hopeful(run, lambda: any(map(self.actors.is_silent, senders))):
+            rows = await self._store.rows(run, [Kind.LEFT], key)
+            if parts := Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key):
+                return parts
+        return []
+
+    async def _while_hopeful(self, run: str, is_silent: Callable[[], bool]) -> AsyncIterator[None]:
+        """Yield for each look at the store, for as long as a node that is at work or silent may add to it."""
+        # Time is counted in answers from the store, so none passes while it is stalled.
+        waited = hopeless = 0.0
+        while hopeless < _NEWS_SECONDS:
+            yield
+            hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent())
+            hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
+            waited += _POLL_SECONDS
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def await_alone(self, run: str) -> bool:
+        """Whether all of a run's scripts but the latest have ended, or do so in good time."""
+        for _ in range(1 + round(PATIENCE_SECONDS / _POLL_SECONDS)):
+            record = Record(await self._store.rows(run, [Kind.PLACE, Kind.GONE]))
+            record.gone.add(max(record.places, default=0))
+            if not self.actors.runners(run, record):
+                return True
+            await asyncio.sleep(_POLL_SECONDS)
+        return False
+
+    def save(self, runner: Runner, news: Outcome | Unsent | Gone) -> None:
+        which = receipt_for(news)
+        if which in self._saving:
+            return
+        self._saving.add(which)
+        draft = self._peers.hub.saver.draft(news.run, -abs(which.epoch))
+        if isinstance(news, Outcome):
+            rows = [part_row(part, True) for part in news.parts]
+        elif isinstance(news, Gone):
+            rows = [Row(Kind.GONE, which.key, which.epoch, str(time.time()).encode())]
+        else:
+            rows = [Row(Kind.UNSENT, which.key, which.epoch, b"")]
+        draft.rows += rows
+        draft.size += sum(len(row.data) for row in rows)
+        draft.waiters += [lambda _: self._saving.discard(which), lambda _: runner.channel.send(which)]
+
+    async def fence(self, run: Run, force: bool) -> None:
+        """Raise `Conflict` unless nothing can still carry out the call that the run is parked on.
+
+        A node that is only paused or cut off would go on with it, whatever an operator has said meanwhile.
+        """
+        key = run.ending.park.key if run.ending and run.ending.park else None
+        away: dict[int, Place] = {}  # Its scripts that may be alive, on runners that have been silent during this wait.
+        for _ in range(round(_FENCE_SECONDS / _POLL_SECONDS)):
+            rows = await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT, Kind.WARNED])
+            record = Record(rows)
+            unheard = record.places.keys() - record.gone
+            alive = self.actors.runners(run.id, record)
+            heard = {runner.boot for runner in self._fleet.runners if not runner.silent}
+            woken = (place for born, place in away.items() if place.boot in heard or born in record.gone)
+            back = next((place for place in woken if not self._fleet.is_dead(place)), None)
+            if key in record.intents and not (back or force):
+                back = _outlived_park_unannounced(run, record, rows)
+            if back:
+                await self._refuse(
+                    run,
+                    f"{back.runner} has only just come back, and may have carried out that call since the run parked. "
+                    "Find out again whether the call took effect, and settle then",
+                )
+            suspects = unheard & _may_carry_out(run, record)
+            away |= {born: record.places[born] for born in suspects if record.places[born].boot not in heard}
+            if key in record.intents:
+                alive += filter(None, [await self.actors.sender(run.id, record.intents[key])])
+            if force or not alive:
+                await self._store.write(
+                    [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]
+                )
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+        await self._refuse(
+            run,
+            f"{' and '.join(sorted(set(alive)))} may be only paused, cut off or slow, and could still carry out that "
+            "call. Bring the node back or restart it, find out again whether the call took effect, and settle then. "
+            "If its machine is gone for good, add --force",
+        )
+
+    async def _refuse(self, run: Run, why: str) -> NoReturn:
+        """Refuse a settlement, and remember that the operator has been told to look at the call again."""
+        await self._store.write([Batch(run.id, -run.epoch, [Row(Kind.WARNED, "", run.epoch, b"")])])
+        raise Conflict(f"run {run.id} cannot be settled yet: {why}")
+
+    async def unpark(self) -> None:
+        while True:
+            await asyncio.sleep(_UNPARK_SECONDS)
+            for run, epoch, key, rows in await self._queue.doubts():
+                try:
+                    record = await self._read(run, key)
+                except Exception:
+                    log.exception("run %s stays parked, since its record cannot be read", run)
+                    await self._queue.judge_doubt(run, epoch, rows, False)
+                    continue
+                parts = record.whole(key)
+                resolved = key not in record.intents if parts is None else parts[-1].failure is None
+                if parts and parts[0].blames_guesses:  # The script would only park at this refusal again.
+                    resolved = False
+                if resolved:
+                    log.info("run %s goes on: the outcome of %s has turned up", run, key)
+                await self._queue.judge_doubt(run, epoch, rows, resolved)
+
+    async def _read(self, run: str, key: str) -> Record:
+        return Record(await self._store.rows(run, [Kind.INTENT, *UNFENCED], key))
+
+    def _at_work(self, run: str) -> bool:
+        return self.actors.is_at_work(run) or any(run in runner.finishing for runner in self._fleet.runners)
+
+    def _runner_is_silent(self, place: Place | None) -> bool:
+        if place is None or self._fleet.is_dead(place):
+            return False
+        if self._fleet.vanished.get(place.runner, -math.inf) > asyncio.get_running_loop().time() - PATIENCE_SECONDS:
+            return True
+        return any(runner.silent and runner.boot == place.boot for runner in self._fleet.runners)
