@@ -11,11 +11,13 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, cast
 
 from lookahead.calls.clearance import Clearance
+from lookahead.calls.counterpart import Counterpart
 from lookahead.calls.couriers import Courier, Order
 from lookahead.calls.delays import Delays
 from lookahead.calls.flight import MOVED, Flight
 from lookahead.calls.hub import Hub
 from lookahead.calls.leftovers import Leftovers
+from lookahead.calls.line import Line, joined_lines
 from lookahead.calls.occurrence import Occurrence
 from lookahead.calls.proposals import Proposals
 from lookahead.calls.purse import Purse
@@ -114,6 +116,7 @@ class Session:
         orphan: Orphan | None = None,
         owner: Owner = ANYONE,
         base: int = 0,
+        line: Line | None = None,
     ) -> None:
         """`send` reaches the attempt's agent, and must not call back into the session.
 
@@ -124,6 +127,11 @@ class Session:
         """
         self.hub, self.run, self.epoch, self.owner = hub, run, epoch, owner
         self.attempt = run, epoch
+        self.counterpart: Counterpart | None = None  # If that is in this process.
+        if line is None:
+            line, far = joined_lines(epoch)
+            self.counterpart = Counterpart(hub, far, run, epoch, owner)
+        self.line = line
         self.recorder = Recorder(hub, run, epoch, self._fenced)
         self.timeline = Timeline(self.recorder, functools.partial(hub.count, run))
         self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
@@ -261,6 +269,8 @@ class Session:
         if self.detached:
             return
         self.detached = True
+        if self.counterpart:
+            self.counterpart.detach()
         self._given_up.clear()  # A resumed script will want their outcomes.
         self._close_left_calls()
         self.proposals.clear()
