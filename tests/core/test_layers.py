@@ -17,7 +17,7 @@ LAYERS = [
     "transport quota store",
     "shadow record upstream",
     "script agent calls",
-    "runner gateway report",
+    "runner gateway relay report",
     "client sim",
     "local cluster",
     "web bench",

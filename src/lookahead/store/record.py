@@ -134,6 +134,17 @@ def place_row(epoch: int, place: Place) -> Row:
     return Row(Kind.PLACE, "", epoch, _encode(tuple(place)))
 
 
+def carrier_row(key: str, born: int, count: int, carrier: Sequence[Any]) -> Row:
+    """`count` rises with each of these rows that the script of the epoch `born` writes."""
+    return Row(Kind.CARRIER, key, born << 32 | count, _encode(tuple(carrier)))
+
+
+def last_carrier(rows: Iterable[Row]) -> tuple[int, tuple[Any, ...]]:
+    """Return the epoch of the script that wrote the latest of one call's carriers, or 0, and that carrier's fields."""
+    row = max((row for row in rows if row.kind == Kind.CARRIER), key=lambda row: row.number, default=None)
+    return (row.number >> 32, _decode(row.data)) if row else (0, ())
+
+
 def timeline_row(epoch: int, number: int, spans: Sequence[Span]) -> Row:
     return Row(Kind.TIMELINE, str(epoch), number, _encode([tuple(span) for span in spans]))
 
