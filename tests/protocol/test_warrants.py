@@ -21,7 +21,7 @@ pytestmark = pytest.mark.quick
 
 
 def gateway(secret="the secret"):
-    return Warrants(Config("", secret, (), {}), Fleet(print), None, None, None)
+    return Warrants(Config("", secret, (), {}), Fleet(print), Mock(), None, None, None)
 
 
 def runner(name="one", capacity=1000):
@@ -54,7 +54,7 @@ def test_a_runner_reports_only_its_own_strays_and_saves_only_its_own_runs_files(
 
 
 def greet(fleet, name, is_within_machine=True):
-    Warrants(Config("", "the secret", (), {}), fleet, None, None, lambda vetting: vetting.close())
+    Warrants(Config("", "the secret", (), {}), fleet, Mock(), None, None, lambda vetting: vetting.close())
     channel = Mock(mark=Identity(name, "token").mark, is_within_machine=is_within_machine)
     fleet._greet(channel, Hello(name, machine.identity(), 1, "boot", token="token"))
     return fleet.runners[-1]

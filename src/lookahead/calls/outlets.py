@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 from typing import Protocol, TypedDict, Unpack
 
@@ -52,6 +53,9 @@ class Passage(Protocol):
     def promote(self) -> None:
         """Note that the script has reached this guess."""
 
+    def release(self) -> None:
+        """As `Outlet.release`, for this try alone."""
+
     def when_over(self, then: Callable[[bool], None]) -> None:
         """After a hang-up, call `then` once the connection is closed, or with False if that cannot be known."""
 
@@ -61,6 +65,10 @@ class Passage(Protocol):
 
 class Outlet(Protocol):
     """All the ways of one script."""
+
+    @property
+    def held_up_at(self) -> float:
+        """When a call last waited for a relay that was lost, by `time.monotonic`. That is now, if one still does."""
 
     def passage(
         self,
@@ -79,7 +87,7 @@ class Outlet(Protocol):
         """
 
     def release(self, key: str) -> None:
-        """Note that a call's result is saved, or its stored answer deleted. Until then a relay keeps it."""
+        """Note that a call's result is saved. Until then a relay keeps it."""
 
     async def pull(self, asked: Pull) -> Part | None:
         """As `Upstream.pull`."""
@@ -103,6 +111,9 @@ class DirectPassage:
     def promote(self) -> None:
         pass
 
+    def release(self) -> None:
+        pass
+
     def when_over(self, then: Callable[[bool], None]) -> None:
         then(True)
 
@@ -112,6 +123,8 @@ class DirectPassage:
 
 class Direct:
     """Sends all of a script's requests from this process."""
+
+    held_up_at = -math.inf
 
     def __init__(self, upstream: Upstream, script: Hashable) -> None:
         self._upstream, self._script = upstream, script

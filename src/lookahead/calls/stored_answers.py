@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import re
 from collections.abc import Callable, Iterable
 from urllib.parse import parse_qsl
@@ -77,6 +78,11 @@ def creditor_of(run: str, request: Request) -> str:
     keys = [value for name, value in parse_qsl(query) if name.lower() in ("key", "token")]
     names = team_of(run), route, account_of(request), *other_credentials(request), *keys
     return digest(*(name.encode(errors="replace") for name in names))
+
+
+def debt_name(run: str, born: int, stored_id: str) -> str:
+    """Name a ledger's entry, such that a session and a gateway that finishes its work choose the same."""
+    return hashlib.sha256(ascii((run, born, stored_id)).encode()).hexdigest()[:32]
 
 
 def deletion_of(stored_id: str, request: Request) -> Request:

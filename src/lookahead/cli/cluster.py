@@ -26,6 +26,7 @@ def _layout_options(command: Callable[..., Any]) -> Callable[..., Any]:
         _folder,
         click.option("--runners", type=click.IntRange(0, 2000), help="Default: 3."),
         click.option("--gateways", type=_COUNT, help="Default: 3."),
+        click.option("--relays", type=click.IntRange(0, 2000), help="Default: one for each gateway."),
         click.option("--zones", type=_COUNT, help="Spread each role's nodes over this many zones. Default: none."),
         click.option(
             "--quota", "sizes", multiple=True, metavar="NAME=N", help="Calls at once. Or NAME=N,600rpm,90000tpm."
@@ -221,6 +222,17 @@ def add_runners(number: int, folder: Path, host: str | None, zone: str | None, s
     _add_nodes(folder, "runner", number, host, start, zone)
 
 
+@cluster.command("add-relays")
+@click.argument("number", type=_COUNT, default=1)
+@_folder
+@click.option("--host", metavar="ADDRESS", help="The machine that they will run on. Default: this one.")
+@click.option("--zone", metavar="NAME", help="Default: that of their machine, or the zones with the fewest relays.")
+@click.option("--start/--no-start", default=True, help="--no-start leaves that to systemd.")
+def add_relays(number: int, folder: Path, host: str | None, zone: str | None, start: bool) -> None:
+    """Add relays to cluster.toml, and start them if they belong on this machine. No other node has to restart."""
+    _add_nodes(folder, "relay", number, host, start, zone)
+
+
 @cluster.command("add-gateway")
 @_folder
 @click.option("--host", metavar="ADDRESS", help="The machine that it will run on. Default: this one.")
@@ -262,13 +274,15 @@ def _add_nodes(folder: Path, role: str, number: int, host: str | None, start: bo
 @_folder
 @_patience
 def remove(names: tuple[str, ...], folder: Path, timeout: float) -> None:
-    """Drain runners or stop an archive node, and take them out of cluster.toml."""
+    """Drain runners or relays, or stop an archive node, and take them out of cluster.toml."""
     from lookahead.cluster import control
 
     config = load(folder)
     for name in names:
-        if config.node(name).role not in ("runner", "archive"):
-            raise UsageError(f"{name} is not a runner: stop it, edit {config.path} on every machine, and restart them")
+        if config.node(name).role not in ("runner", "relay", "archive"):
+            raise UsageError(
+                f"{name} is not a runner or a relay: stop it, edit {config.path} on every machine, and restart them"
+            )
     control.remove(config, names, timeout, _tell)
 
 
@@ -424,9 +438,8 @@ def _amend(config: Config, quotas: dict[str, Quota], given: dict[str, Any]) -> C
     zones = {node.zone for node in config.nodes} - {""}
     if "zones" in given and len(zones) != min(given["zones"], max(len(config.of_role(role)) for role in PORTS)):
         raise UsageError(f"--zones differs from {config.path}: edit each node's zone there, or choose another --dir")
-    extra = {
-        role: given[f"{role}s"] - len(config.of_role(role)) for role in ("gateway", "runner") if f"{role}s" in given
-    }
+    roles = [role for role in ("gateway", "relay", "runner") if f"{role}s" in given]
+    extra = {role: given[f"{role}s"] - len(config.of_role(role)) for role in roles}
     if quotas == config.quotas and not any(extra.values()):
         return config
     if any(pid_of(config, node) for node in config.nodes):

@@ -20,7 +20,7 @@ from typing import Any
 import psutil
 
 from lookahead.cluster import layout, programs
-from lookahead.cluster.health import SILENT, Health, survey
+from lookahead.cluster.health import CALLERS, SILENT, Health, survey
 from lookahead.cluster.node import pid_of, run_file
 from lookahead.cluster.peers import open_session
 from lookahead.core.config import Config, Node
@@ -121,9 +121,10 @@ def down(config: Config, seconds: float = DRAIN_SECONDS) -> None:
 
 
 def stop_work(config: Config, seconds: float = DRAIN_SECONDS) -> None:
-    """Stop the gateways and the runners, with their scripts. Calls in flight get `seconds` to end."""
+    """Stop the relays, the gateways and the runners, with their scripts. Calls in flight get `seconds` to end."""
     _signal(config, config.nodes, signal.SIGCONT)
     _ask_to_drain(config, config.of_role("runner"))
+    _stop(config, config.of_role("relay"), seconds)  # First, since gateways save what relays finish.
     _stop(config, config.of_role("gateway"), seconds)  # Before the store, to which they give back their shares.
     _stop(config, config.of_role("runner"), 0)
 
@@ -135,11 +136,11 @@ def restart(config: Config, names: Sequence[str], report: Report, seconds: float
     if not nodes:
         raise UsageError(f"no node of {config.path} is running on this machine: start them with `lookahead cluster up`")
     check_user(nodes)
-    # A runner or a gateway may be being restarted just because it is not ready.
+    # A runner, a relay or a gateway may be being restarted just because it is not ready.
     others = [node for node in running if node not in nodes or "gate" in node.ports]
     others = [node for node in others if node.role != "archive"]  # The cluster works without that.
     health = _wait_until_ready(config, others, dict.fromkeys(node.name for node in others), may_be_blocked=False)
-    order = ["etcd", "store", "archive", "gateway", "runner"]
+    order = ["etcd", "store", "archive", "gateway", "relay", "runner"]
     for node in sorted(nodes, key=lambda node: (order.index(node.role), health.get(node.name, Health("")).primary)):
         if node.role in ("etcd", "store"):
             wait(config, *(peer.name for peer in config.of_role(node.role) if peer != node))
@@ -276,7 +277,7 @@ def _is_blocked(config: Config, node: Node, health: dict[str, Health]) -> bool:
         return any(health.get(other.name, SILENT).ready for other in config.of_role(role))
 
     state = health[node.name].state
-    if node.role == "runner":
+    if node.role in CALLERS:
         return not serving("gateway") and lacking("gateway", "store", "etcd")
     if node.role in ("gateway", "archive"):
         return not serving("store") and lacking("store", "etcd")

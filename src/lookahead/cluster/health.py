@@ -23,14 +23,16 @@ class Readiness(msgspec.Struct, frozen=True):
     """The body of a gateway's /readyz."""
 
     ready: bool
-    runners: dict[str, str]  # The state of each runner that is connected to it.
+    runners: dict[str, str]  # The state of each runner and relay that is connected to it.
 
 
+CALLERS = "runner", "relay"
+"""The roles that call the gateways, which then speak for them."""
 SILENT = Health("not answering")
 
 
 async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence[Node]) -> dict[str, Health]:
-    """A runner has no port, so it is ready when every ready gateway among `nodes` has heard from it."""
+    """A runner or a relay is ready when every ready gateway among `nodes` has heard from it."""
     servers = [node for node in nodes if "gate" in node.ports]
     gateways = [node for node in nodes if node.role == "gateway"]
     gates, reports = await asyncio.gather(
@@ -46,7 +48,7 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
         found[node.name] = Health("serving" if report.ready else "not ready", report.ready) if report else SILENT
     serving = [report.runners for report in reports if report and report.ready]
     for node in nodes:
-        if node.role == "runner":
+        if node.role in CALLERS:
             joined = bool(serving) and all(node.name in runners for runners in serving)
             found[node.name] = Health(serving[0][node.name], True) if joined else Health("connecting")
     return found

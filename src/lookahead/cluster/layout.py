@@ -29,6 +29,7 @@ def create(
     *,
     runners: int = RUNNERS,
     gateways: int = GATEWAYS,
+    relays: int | None = None,
     quotas: Mapping[str, Quota] | None = None,
     hosts: Mapping[str, str] | None = None,
     tls: bool | None = None,
@@ -39,6 +40,7 @@ def create(
     """Write a new cluster.toml with a new secret. `hosts` maps node names to addresses; the rest are on loopback.
 
     A cluster with `hosts` gets an archive node only if they place it, since it needs a disk of its own.
+    There is a relay for each gateway unless `relays` is given, and those that `hosts` leaves out go beside gateways.
     With `zones`, the nodes of each role are dealt in turn to that many zones.
     """
     path = Path(folder, FILE_NAME).absolute()
@@ -58,7 +60,9 @@ def create(
     replicas = 0 if postgres else REPLICAS
     ports = free_ports(path.parent)
     archives = int(not postgres and (not hosts or "archive1" in hosts))
-    counts = {"etcd": replicas, "store": replicas, "gateway": gateways, "runner": runners, "archive": archives}
+    relays = gateways if relays is None else relays
+    counts = {"etcd": replicas, "store": replicas, "gateway": gateways, "relay": relays}
+    counts |= {"runner": runners, "archive": archives}
     names = [f"zone{number}" for number in range(1, zones + 1)]
     for role, number in counts.items():
         for zone in deal(names, [], number):
@@ -67,6 +71,10 @@ def create(
         if name not in document["nodes"]:
             raise UsageError(f"there is no node {name!r} to give a host: use one of {', '.join(document['nodes'])}")
         document["nodes"][name]["host"] = host
+    for number in range(relays):
+        if (name := f"relay{number + 1}") not in (hosts or {}):
+            gateway = document["nodes"][f"gateway{number % gateways + 1}"]
+            document["nodes"][name].update({key: gateway[key] for key in ("host", "zone") if key in gateway})
     with locked(path.parent):
         if path.exists():
             raise UsageError(f"{path} already exists: edit it, or choose another --dir")

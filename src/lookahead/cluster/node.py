@@ -8,6 +8,7 @@ import os
 import struct
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
@@ -46,13 +47,14 @@ def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] |
     if node.role == "gateway":
         from lookahead.cluster.programs import forget_outside_settings
         from lookahead.gateway.node import main as gateway
+        from lookahead.relay.node import within
 
         if config.postgres is None:
             forget_outside_settings(keep_proxies=True)
-        gateway(config, node.name, mount)
-    elif node.role == "runner":
+        gateway(config, node.name, mount, None if config.of_role("relay") else partial(within, config, node))
+    elif node.role in ("runner", "relay"):
         os.set_inheritable(lock, True)
-        _become_runner(config, node)
+        _forget_secret(config, node)
     elif node.role == "store" and os.geteuid() == 0:
         os.set_inheritable(lock, True)
         _leave_root(config, node)
@@ -71,21 +73,21 @@ def _take_lock(config: Config, node: Node) -> int:
     return lock
 
 
-def _become_runner(config: Config, node: Node) -> NoReturn:
-    """Go on as a new program, so that nothing of cluster.toml stays in this process but the runner's own setup."""
+def _forget_secret(config: Config, node: Node) -> NoReturn:
+    """Go on as a new program, so that nothing of cluster.toml stays in this process but the node's own setup."""
     import pickle
 
     from lookahead.core import memory_files
-    from lookahead.runner.setup import drop_variables, setup_from
+    from lookahead.runner.setup import drop_variables
 
+    package = f"lookahead.{node.role}"
+    setup = importlib.import_module(f"{package}.setup").setup_from(config, node)
     file = open(memory_files.create("lookahead"), "w+b")  # noqa: SIM115
-    pickle.dump(setup_from(config, node), file)
+    pickle.dump(setup, file)
     file.seek(0)
     os.set_inheritable(file.fileno(), True)
     drop_variables(config.secret, config.postgres)
-    os.execv(
-        sys.executable, [sys.executable, "-P", "-m", "lookahead.runner", str(file.fileno()), config.path, node.name]
-    )
+    os.execv(sys.executable, [sys.executable, "-P", "-m", package, str(file.fileno()), config.path, node.name])
 
 
 def _supervise(config: Config, node: Node) -> None:

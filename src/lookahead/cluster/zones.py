@@ -20,7 +20,7 @@ def weak_spots(config: Config) -> Iterator[str]:
     """Yield a warning for each role that could not do without one zone. A cluster in a single zone gets none."""
     if len({node.zone for node in config.nodes} - {""}) < 2:
         return
-    for role, needed in {"store": 2, "etcd": 2, "gateway": 1, "runner": 1}.items():
+    for role, needed in {"store": 2, "etcd": 2, "gateway": 1, "relay": 1, "runner": 1}.items():
         nodes = config.of_role(role)
         for zone, count in Counter(node.zone for node in nodes if node.zone).items():
             if len(nodes) - count < needed:

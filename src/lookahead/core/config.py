@@ -25,6 +25,7 @@ ZONE_FORM = r"[\w.-]{0,63}"
 BAD_ZONE = "a zone's name is up to 63 letters, digits, dots, - and _, such as us-east-1a: rename it"
 PORTS = {
     "gateway": ("api", "channel"),
+    "relay": ("channel",),
     "runner": (),
     "store": ("sql", "patroni", "gate"),
     "etcd": ("client", "peer", "gate"),
@@ -55,7 +56,7 @@ class Node(NamedTuple):
     data: str  # Holds all of its durable state.
     capacity: int | None = None  # Most scripts at once on a runner. None leaves it to the runner.
     zone: str = ""  # Nodes of one zone may be lost together.
-    # If false, gateways send all this runner's requests, which then outlive it and die with them. That suits a runner
+    # If false, relays send all this runner's requests, which then outlive it and die with them. That suits a runner
     # that is often lost without notice, or whose address servers refuse. See journal/who-sends-calls.md.
     sends_calls: bool = True
 

@@ -11,6 +11,7 @@ believes it only with the `Ticket` that came with the run.
 from __future__ import annotations
 
 import hashlib
+import hmac
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -45,6 +46,11 @@ class Membership(NamedTuple):
 
     def __repr__(self) -> str:
         return f"<Membership of {self.identity.name}>"
+
+
+def relay_identity(name: str) -> Identity:
+    """Return the identity under which a relay calls gateways. No token has this id, so no runner has its key."""
+    return Identity(name, "a relay")
 
 
 def listed_gateways(config: Config) -> Addresses:
@@ -83,6 +89,10 @@ class Ticket(NamedTuple):
     run: str
     born: int
     proof: bytes
+
+
+def ticket_for(key: bytes, runner: str, run: str, born: int) -> Ticket:
+    return Ticket(run, born, hmac.digest(key, ascii((runner, run, born)).encode(), "sha256")[:16])
 
 
 # From the runner.

@@ -25,7 +25,9 @@ NEEDED = "needed"  # The script has reached the guess.
 READ_ON = "read on"  # After a `Carried` that `waits`.
 TIME_OUT = "time out"  # After `Stalled`.
 HANG_UP = "hang up"  # And forget it. Answered by `Dropped`, unless its last part is on its way.
+LET_GO = "let go"  # The script has ended. As `HANG_UP`, unless the run's record may need the answer.
 FORGET = "forget"  # Its result is saved, or of no use.
+PEEK = "peek"  # Only in a `Collect`: send no parts.
 DELETE = "delete"  # Only in a `Collect`: have the provider delete its stored answer.
 
 # What has become of a call, in a `Collected`.
@@ -34,6 +36,7 @@ AT_WORK = "at work"
 WHOLE = "whole"
 LOST = "lost"  # It may have left, and no more will be heard of it.
 SILENT = "silent"  # Said by a gateway: its relay may be only paused or cut off.
+GIVEN_UP = "given up"  # Likewise, once that has lasted too long to wait.
 
 
 @record
@@ -43,6 +46,7 @@ class Carrier(NamedTuple):
     relay: str = ""
     boot: str = ""  # Names a life of that relay.
     process: tuple[Any, ...] = ()  # The fields of its `core.machine.Process`.
+    disk: str = ""  # Names its data folder, which only one life can have at a time.
     link: str = ""
     number: int = 0  # Side effects count up from 1 on each link, and reads down from -1.
 
@@ -99,6 +103,7 @@ class MakeWay(NamedTuple):
 
 @record
 class Linked(NamedTuple):
+    boot: str
     link: str
     is_local: bool  # Whether the relay has the runner's loopback.
 
@@ -143,6 +148,7 @@ class Dropped(NamedTuple):
 
     number: int
     has_left: bool
+    is_loose: bool = False  # It may yet go on, but not on this link.
 
 
 # Both ways, on a link.
@@ -164,18 +170,31 @@ class RelayHello(NamedTuple):
     name: str
     boot: str
     address: tuple[str, int]
-    secret: str  # Of this life. Runners' keys for it are derived from this.
+    secret: str  # Runners' keys for this life are derived from it. If empty, it is the cluster's.
     machine: str
     process: tuple[Any, ...]
+    disk: str
     zone: str
+
+
+@record
+class LooseCall(NamedTuple):
+    """A call of which a run's record may need word."""
+
+    run: str
+    born: int
+    key: str
+    link: str
+    number: int
+    creditor: str  # As in `store.debt`, if it began as a guess whose answer the provider stores.
 
 
 @record
 class RelayBeat(NamedTuple):
     is_draining: bool
     flying: int
-    loose: tuple[tuple[str, int, str, str, int], ...]  # The run, `born`, key, link and number of calls to be collected.
-    counters: dict[str, float]
+    loose: tuple[LooseCall, ...]  # Only in the beat to one gateway.
+    counters: dict[str, int]
 
 
 @record
@@ -183,6 +202,8 @@ class Collected(NamedTuple):
     question: int
     state: str
     parts: tuple[Part, ...] = ()
+    origin: str = ""  # Of its server.
+    age: float = 0.0
 
 
 # From a gateway to a relay.
@@ -202,7 +223,7 @@ class Ban(NamedTuple):
 
 @record
 class Collect(NamedTuple):
-    """Take a call from its link, and answer `Collected` with its parts from `first` on. A side effect leaves no more."""
+    """Take a call from its link, and answer `Collected` with its parts from `first` on. It leaves no more."""
 
     question: int
     run: str
@@ -232,8 +253,8 @@ class RelayAddress(NamedTuple):
     port: int
     key: str  # This runner's.
     process: tuple[Any, ...]
+    disk: str
     machine: str
-    zone: str
 
 
 @record
@@ -245,7 +266,7 @@ class RelayRoll(NamedTuple):
 
 @record
 class Trace(NamedTuple):
-    """On an attempt's line: a `Collect` by a script whose link has ended. Answered by `Traced`, or else repeated."""
+    """On an attempt's line: a `Collect` by a script whose link has ended. Answered by `Traced`."""
 
     carrier: Carrier
     first: int
@@ -254,6 +275,5 @@ class Trace(NamedTuple):
 
 @record
 class Traced(NamedTuple):
-    carrier: Carrier
     state: str
     parts: tuple[Part, ...] = ()

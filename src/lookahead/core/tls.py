@@ -60,7 +60,7 @@ def client_context(config: Config, node: Node | None = None) -> ssl.SSLContext:
     """Trusts this cluster alone. Given a node, also presents its certificate."""
     context = ssl.create_default_context(cadata=authority(config))
     if node is not None:
-        _present(context, config, node)
+        _present(context, credentials(config, node))
     return context
 
 
@@ -69,13 +69,19 @@ def server_context(config: Config, node: Node, *, mutual: bool = False) -> ssl.S
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cadata=authority(config))
     if mutual:
         context.verify_mode = ssl.CERT_REQUIRED
-    _present(context, config, node)
+    _present(context, credentials(config, node))
     return context
 
 
-def _present(context: ssl.SSLContext, config: Config, node: Node) -> None:
+def serving(credentials: str) -> ssl.SSLContext:
+    """As `server_context`, for a node that has only its own `credentials`."""
+    _present(context := ssl.create_default_context(ssl.Purpose.CLIENT_AUTH), credentials)
+    return context
+
+
+def _present(context: ssl.SSLContext, credentials: str) -> None:
     with tempfile.NamedTemporaryFile("w") as file:  # The ssl module reads keys only from files.
-        file.write(credentials(config, node))
+        file.write(credentials)
         file.flush()
         context.load_cert_chain(file.name)
 

@@ -12,6 +12,7 @@ from typing import Any
 from lookahead.core.channel import Channel, connect
 from lookahead.core.errors import UsageError
 from lookahead.core.membership import Addresses, Membership, Ticket, Ticketed, runs_in
+from lookahead.core.relaying import RelayAddress
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +56,9 @@ class Roster:
             raise ConnectionError("it has left the cluster")
         return await connect(*address, self.membership.key, self._tls, self.membership.identity.mark)
 
+    async def connect_relay(self, relay: RelayAddress) -> Channel:
+        return await connect(relay.host, relay.port, relay.key, self._tls, self.membership.identity.mark)
+
 
 class Tickets:
     def __init__(self) -> None:
@@ -62,6 +66,10 @@ class Tickets:
 
     def keep(self, ticket: Ticket) -> None:
         self._held.setdefault(ticket.run, {})[ticket] = time.monotonic()
+
+    def for_script(self, run: str, born: int) -> Ticket:
+        """Return the ticket that came with a script. A trial replay has none, and gets one that opens nothing."""
+        return next((it for it in self._held.get(run, ()) if it.born == born), Ticket(run, born, b""))
 
     def attach(self, message: Any) -> Any:
         """Return a message for any gateway, in the form in which it will be believed."""

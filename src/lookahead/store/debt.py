@@ -12,7 +12,7 @@ MOST_AT_ONCE = 256
 class Debt(NamedTuple):
     """An answer that a provider has stored for a guess. It has to be deleted unless the script uses it."""
 
-    name: str  # 32 random hexadecimal digits.
+    name: str  # 32 hexadecimal digits.
     creditor: str  # A digest of the team, the route and the credentials, which are never saved.
     run: str
     epoch: int

@@ -3,8 +3,8 @@
 Nobody waits for it: changes gather for a moment, and go in one statement. So an entry may outlast its answer's use, and
 proves nothing by itself. An answer is *abandoned* in one of two cases:
 
-- The gateway that sent the guess has given it up. No other gateway can use it.
-- That gateway's attempt can save nothing more, and the run's record does not have the answer. A script sees only what
+- The session that sent the guess has given it up. No other can use it.
+- That session's script can save nothing more, and the run's record does not have the answer. A script sees only what
   is saved, and a resume or a retry has only that to go by.
 """
 
@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import uuid
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -82,13 +83,21 @@ class StoreDebts:
             version, *fields = cipher.unpack(run, answer, (None,))
             if version == _VERSION and name.hex not in self._changes:
                 debt = Debt(name.hex, creditor, run, epoch, *fields)._replace(age=age)
-                if is_unwanted or await self._is_unused(debt):
+                if not is_unwanted and await self._may_be_used(debt):
+                    continue
+                if is_unwanted or await self.is_unused(debt):
                     found.append(debt)
                 else:
                     self.remove(debt, is_used=True)
         return found
 
-    async def _is_unused(self, debt: Debt) -> bool:
+    async def _may_be_used(self, debt: Debt) -> bool:
+        """Whether its script may live on under another gateway, and so may yet have the answer saved."""
+        if (run := await self._store.run(debt.run)) is None or run.state not in ("queued", "running"):
+            return False
+        return debt.epoch >= max(Record(await self._store.rows(debt.run, [Kind.PLACE])).places, default=math.inf)
+
+    async def is_unused(self, debt: Debt) -> bool:
         """Whether the run's record proves it. One that has been deleted, restored or lost proves nothing."""
         parts = Record(await self._store.rows(debt.run, [Kind.RESULT], debt.key)).parts.get(debt.key, [])
         run = await self._store.run(debt.run)

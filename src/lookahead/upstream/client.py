@@ -7,7 +7,7 @@ import functools
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 
-from lookahead.core.messages import Failure, Part, Pull, Request
+from lookahead.core.messages import Failure, Head, Part, Pull, Request
 from lookahead.transport import framing, http1
 from lookahead.upstream.connections import Connection
 from lookahead.upstream.deadlines import Contact
@@ -19,6 +19,14 @@ from lookahead.upstream.pool import SAFE_IDLE_SECONDS, Pool
 _CHALLENGES = (401, 407)
 _BOUND_SCHEMES = ("ntlm ", "negotiate ")  # These sign in a connection rather than a request.
 _GONE = Failure("ours", framing.TOO_LARGE.message)
+
+
+def origin_of(request: Request) -> str:
+    return "/".join(request.url.split("/", 3)[:3])
+
+
+def asks_to_sign_in(head: Head | None) -> bool:
+    return head is not None and head.status in _CHALLENGES
 
 
 def signs_in_connection(request: Request) -> bool:
@@ -118,7 +126,7 @@ class Upstream:
                 self._let_pass(puller or run, key, connection, response)
                 break
             may_resend = is_reused and response.found_closed and not (effect or connection.is_bound)
-            connection.has_signed_in |= signs_in or bool(response.head and response.head.status in _CHALLENGES)
+            connection.has_signed_in |= signs_in or asks_to_sign_in(response.head)
             connection.is_bound |= effect or connection.has_signed_in
             connection.owner = owner or connection.owner
             may_keep = not connection.is_bound or (owner and self._may_bind)

@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
@@ -31,6 +32,7 @@ class Contact:
         self.deposed_at = -math.inf  # When it last learnt that the others had given up on it.
         self._asked = self._answered = self._store_back = -math.inf  # By the store alone.
         self._vouched = self._heard = self._back = self._mended = -math.inf  # By anyone.
+        self._gaps: deque[tuple[float, float]] = deque(maxlen=16)  # The end and length of each of the latest.
 
     def beaten(self, took: float) -> None:
         """The store has answered a beat that was begun so many seconds ago."""
@@ -45,7 +47,13 @@ class Contact:
         now = time.monotonic()
         if _GAP_SECONDS < (gap := now - self._heard) < math.inf:
             self._back, self._mended = now, max(self._mended, now + min(gap, _LONGEST_BACKOFF))
+            self._gaps.append((now, gap))
         self._vouched, self._heard = max(self._vouched, now - age), now
+
+    def was_away(self, since: float, seconds: float) -> bool:
+        """Tell whether, at some time after `since`, nobody had been heard for over so many seconds."""
+        is_away = seconds < time.monotonic() - self._heard < math.inf
+        return is_away or any(end > since and length > seconds for end, length in self._gaps)
 
     @property
     def is_fresh(self) -> bool:

@@ -56,7 +56,7 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
 
         async def ready(request: web.Request) -> web.Response:
             nodes = desk.nodes() if access.has_secret(request) else []  # A load balancer learns no names.
-            runners = {node["name"]: node["state"] for node in nodes if node["role"] == "runner"}
+            runners = {node["name"]: node["state"] for node in nodes if node["role"] != "gateway"}
             response = answer(Readiness(desk.ready, runners))
             response.set_status(200 if desk.ready else 503)
             return response

@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 
 from lookahead.calls.session import Session
-from lookahead.cluster.health import survey
+from lookahead.cluster.health import CALLERS, survey
 from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node, load
 from lookahead.core.errors import UsageError
@@ -96,7 +96,8 @@ class Fleet:
     async def nodes(self) -> list[NodeState]:
         with contextlib.suppress(UsageError, OSError):  # Runners may have been added or removed.
             self._config = self._config._replace(nodes=load(self._config.path).nodes)
-        healths = await survey(self._session, self._config, [n for n in self._config.nodes if n.role != "runner"])
+        asked = [node for node in self._config.nodes if node.role not in CALLERS]
+        healths = await survey(self._session, self._config, asked)
         heard = {node["name"]: node for node in self._desk.nodes()}
         found = []
         for node in self._config.nodes:

@@ -84,6 +84,7 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         yield GaugeMetricFamily("lookahead_ready", "Whether this gateway takes runs.", self._desk.ready)
         yield from self._nodes()
+        yield from self._relays()
         yield from self._quotas()
         yield from self._whole_fleet(*self._stored) if self._stored else ()
         for name, total in self._activity.totals().items():
@@ -108,6 +109,15 @@ class Metrics(Collector):
         yield from (ready, running, primary)
         sick = sum(not node.good for node in self._states)
         yield GaugeMetricFamily("lookahead_sick_nodes", "Nodes that are not ready.", sick)
+
+    def _relays(self) -> Iterator[Metric]:
+        flying = GaugeMetricFamily("lookahead_relay_calls", "Requests that a relay has in flight.", labels=["node"])
+        events = CounterMetricFamily("lookahead_relay_events", "Since that relay started.", labels=["node", "event"])
+        for name, relay in self._desk.relays.by_name.items():
+            flying.add_metric([name], relay.beat.flying)
+            for event, count in relay.beat.counters.items():
+                events.add_metric([name, event], count)
+        yield from (flying, events)
 
     def _whole_fleet(self, backlog: Backlog, figures: Figures) -> Iterator[Metric]:
         runs = GaugeMetricFamily("lookahead_runs", "In the whole cluster.", labels=["state"])

@@ -20,6 +20,7 @@ from lookahead.gateway.front.sizing import Cores, cores_for
 from lookahead.gateway.front.tokens import Tokens
 from lookahead.gateway.members.fleet import Fleet
 from lookahead.gateway.members.peers import Peers
+from lookahead.gateway.members.relays import Relays
 from lookahead.gateway.members.shares import want_of
 from lookahead.gateway.runs.host import Host
 from lookahead.gateway.runs.outcomes import Outcomes
@@ -47,6 +48,7 @@ class Desk:
         queue: Queue,
         peers: Peers,
         fleet: Fleet,
+        relays: Relays,
         host: Host,
         followers: Followers,
         bundles: Bundles,
@@ -54,7 +56,7 @@ class Desk:
         teams: Teams,
         tokens: Tokens,
     ) -> None:
-        self.teams, self.tokens = teams, tokens
+        self.teams, self.tokens, self.relays = teams, tokens, relays
         self._queue, self._peers, self._fleet, self._host, self._followers = queue, peers, fleet, host, followers
         self.store, self.hub, self.counters = store, peers.hub, host.counters
         self.bundles, self._outcomes = bundles, outcomes
@@ -218,7 +220,7 @@ class Desk:
         return cores_for(running, queued, self._fleet.runners, sample, slots)
 
     def nodes(self) -> list[dict[str, Any]]:
-        """The gateways as the store last listed them, and the runners that this gateway hears from."""
+        """The gateways as the store last listed them, and the runners and relays that this gateway hears from."""
         states = {"deposed": "silent", "dead": "dead"}
         gateways = [
             {
@@ -241,8 +243,13 @@ class Desk:
             }
             for runner in self._fleet.runners
         ]
+        relays = [
+            {"name": relay.name, "role": "relay", "state": relay.state, "running": None, "capacity": None}
+            for relay in self.relays.by_name.values()
+            if relay.hello.secret
+        ]
         # Of the lives of one node, show the live one.
-        return list({node["name"]: node for node in gateways + runners}.values())
+        return list({node["name"]: node for node in gateways + relays + runners}.values())
 
     def quotas(self) -> list[dict[str, Any]]:
         """For each limit of each quota: the live gateways' shares and demand, and who holds this gateway's slots."""

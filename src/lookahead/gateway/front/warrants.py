@@ -12,11 +12,12 @@ from typing import Any
 from lookahead.core.callers import Caller
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
-from lookahead.core.membership import Dismissed, Identity, Roll, Ticket, Ticketed, listed_gateways
+from lookahead.core.membership import Dismissed, Identity, Roll, Ticket, Ticketed, listed_gateways, ticket_for
 from lookahead.core.nodes import FilePiece, Outcome, Unsent
 from lookahead.gateway.front.tokens import Tokens
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.peers import Peers
+from lookahead.gateway.members.relays import Relays
 
 log = logging.getLogger(__name__)
 
@@ -35,18 +36,20 @@ class Warrants:
         self,
         config: Config,
         fleet: Fleet,
+        relays: Relays,
         peers: Peers,
         tokens: Tokens,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
         self._fleet, self._peers, self._tokens, self._spawn = fleet, peers, tokens, spawn
-        fleet.admit = self._admit
+        self._relays = relays
+        fleet.admit, relays.on_greeting = self._admit, lambda channel: channel.send(self._roll)
         self._key = config.data_keys("tickets")[0]  # Scripts outlive a rotation of the secret, and so must this.
         self._listed = listed_gateways(config)
         self._roll = Roll(self._listed)
 
     def ticket(self, runner: str, run: str, born: int) -> Ticket:
-        return Ticket(run, born, hmac.digest(self._key, ascii((runner, run, born)).encode(), "sha256")[:16])
+        return ticket_for(self._key, runner, run, born)
 
     def believed(self, runner: Runner, message: Any) -> Any:
         """Return a message that is about no live attempt, without its tickets, or None if it lacks one."""
@@ -72,6 +75,8 @@ class Warrants:
                 return False
             runner.entrust = lambda run, born: channel.send(self.ticket(name, run, born))
             channel.send(self._roll)
+        if runner.is_vetted:
+            self._relays.introduce(channel)
         if runner.identity.token:
             runner.local = runner.local and channel.is_within_machine  # Its own word would open this loopback to teams.
             self._spawn(self._vet(runner))
@@ -82,17 +87,19 @@ class Warrants:
 
         def dismiss() -> None:
             log.warning("the token of %s has been revoked", runner.name)
+            self._relays.ban(runner.channel.mark)
             runner.channel.send(Dismissed())
             runner.channel.close()
 
         if (holder := await self._tokens.holder(runner.identity.token)) is None:
             return dismiss()
         runner.is_vetted = True
+        self._relays.introduce(runner.channel)
         with self._tokens.watching(holder[1], dismiss):
             await asyncio.shield(runner.channel.closed)
 
     async def call_roll(self) -> None:
-        """Tell the runners of each gateway that comes or goes."""
+        """Tell the runners and relays of each gateway that comes or goes."""
         while True:
             reports = (member.report for member in self._peers.members if member.state != "dead")
             roll = Roll(self._listed | {report.name: report.address for report in reports if report.address})
@@ -100,4 +107,6 @@ class Warrants:
                 self._roll = roll
                 for runner in self._fleet.runners:
                     runner.channel.send(roll)
+                for relay in self._relays.by_name.values():
+                    relay.channel.send(roll)
             await asyncio.sleep(_ROLL_SECONDS)

@@ -1,6 +1,6 @@
 """Whether anything may still act for a run that has stopped. `settle`, `retry`, `cancel`, `delete` and `prune` ask.
 
-A script may act until its runner says that it has ended, or that runner is known to be dead. A gateway may act until
+A script may act until its runner says that it has ended, or that runner is known to be dead. A relay may act until
 the side effect that it was sending has an outcome, or it is known to be dead. No run is retried while either may, so
 the answer for a retry holds for the runs before it too.
 """
@@ -8,17 +8,13 @@ the answer for a retry holds for the runs before it too.
 from __future__ import annotations
 
 import asyncio
-import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from lookahead.core.api import Conflict
 from lookahead.core.nodes import Inquire
 from lookahead.gateway.members.fleet import Fleet
-from lookahead.gateway.members.peers import Peers
 from lookahead.store.base import Batch, Kind, Row
-from lookahead.store.cleanup import STOPPING_SECONDS
 from lookahead.store.postgres import PostgresStore
-from lookahead.store.queue import Queue
 from lookahead.store.record import Record
 
 _PATIENCE_SECONDS = 60.0  # For a node that is heard from to finish.
@@ -28,9 +24,10 @@ _REMEDY = "Bring that node back or restart it, or if its machine is gone for goo
 
 class Actors:
     def __init__(
-        self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, finishing: Callable[[str], bool]
+        self, store: PostgresStore, fleet: Fleet, sender: Callable[[str, str, int], Awaitable[str | None]]
     ) -> None:
-        self._store, self._queue, self._peers, self._fleet, self._finishing = store, queue, peers, fleet, finishing
+        """`sender` gives the relay that may still send a side effect, from its run, key and intent's epoch."""
+        self._store, self._fleet, self.sender = store, fleet, sender
 
     def runners(self, run: str, record: Record) -> list[str]:
         """The runners on which a script of this run may be alive. Each is asked, if it can be."""
@@ -42,18 +39,6 @@ class Actors:
                     runner.entrust(run, born)
                     runner.channel.send(Inquire(run, born))
         return alive
-
-    async def sender(self, run: str, epoch: int) -> str | None:
-        """The gateway that took on a side effect in this epoch, if it may still send it."""
-        boot = await self._queue.owner(run, epoch)
-        return boot.partition("/")[0] if boot and (self.is_silent(boot) or self.is_at_work(run)) else None
-
-    def is_at_work(self, run: str) -> bool:
-        live = (member for member in self._peers.members if member.state == "live")
-        return self._finishing(run) or any(run in member.report.finishing for member in live)
-
-    def is_silent(self, boot: str | None) -> bool:
-        return any(m.boot == boot and m.state != "dead" and m.term != m.report.term for m in self._peers.members)
 
     async def lingering(self, runs: Sequence[str]) -> dict[str, list[str]]:
         """Give the scripts of stopped runs time to end. Returns the runners of those that may not have, by run."""
@@ -71,22 +56,15 @@ class Actors:
     async def require_none(self, run: str, verb: str) -> None:
         """Raise `Conflict` unless no script or sender of a stopped run can act any more."""
         nodes = (await self.lingering([run])).get(run, [])
-        if not nodes and await self._may_send_unreported(run):
-            await asyncio.sleep(STOPPING_SECONDS)
         for _ in range(0 if nodes else round(_SILENT_SECONDS / _POLL_SECONDS)):
-            epochs = await self._store.open_intents(run)
-            if not (nodes := [name for epoch in epochs if (name := await self.sender(run, epoch))]):
+            intents = await self._store.open_intents(run)
+            if not (nodes := [name for key, born in intents if (name := await self.sender(run, key, born))]):
                 return
             await asyncio.sleep(_POLL_SECONDS)
         raise Conflict(
             f"run {run} cannot be {verb} yet: {nodes[0]} has not said that its work for that run is over, so a call "
             f"may be in flight. Try again later. {_REMEDY}"
         )
-
-    async def _may_send_unreported(self, run: str) -> bool:
-        """A gateway says that it still sends for a stopped run only in the heartbeat after it has ended the script."""
-        found = await self._store.run(run) if await self._store.open_intents(run) else None
-        return bool(found and found.ended and time.time() - found.ended < _PATIENCE_SECONDS)
 
     async def confirm_cancelled(self, runs: Sequence[str], force: bool) -> None:
         """Return once no script of these runs can act. With `force`, the operator vouches for those not heard of."""

@@ -191,6 +191,7 @@ class Fleet:
         self.runners: list[Runner] = []
         self._of_teams: set[Runner] = set()  # Those that have joined for one team.
         self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
+        self.others: dict[type, Callable[[Channel, Any], None]] = {}  # Take other callers, by their first message.
         self.needs_moats = False  # Walls count only where a runner can also keep teams from its network.
         self._machines: weakref.WeakValueDictionary[tuple[str, int], Machine] = weakref.WeakValueDictionary()
         self.vanished: dict[str, float] = {}  # When each runner was hung up on that may still be alive.
@@ -387,6 +388,8 @@ class Fleet:
                 runner.channel.send(Alive(wants_beat=True))
 
     def _greet(self, channel: Channel, hello: Hello | Behind) -> None:
+        if type(hello) in self.others:
+            return self.others[type(hello)](channel, hello)
         if isinstance(hello, Behind):
             return self._excuse(hello.boot)
         hello = hello._replace(lacks_walls=hello.lacks_walls or (self.needs_moats and hello.lacks_moat))

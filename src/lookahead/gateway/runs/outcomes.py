@@ -6,9 +6,11 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
-from typing import NoReturn
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, NoReturn
 
+from lookahead.calls.saver import Saver
+from lookahead.core import relaying
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
@@ -17,19 +19,20 @@ from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
 from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.members.actors import Actors
 from lookahead.gateway.members.fleet import Fleet, Runner
-from lookahead.gateway.members.peers import Peers
+from lookahead.gateway.members.relays import Relays
+from lookahead.gateway.runs.salvage import PATIENCE_SECONDS, Salvage
 from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
+from lookahead.store.debts import StoreDebts
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
 from lookahead.store.record import Place, Record, part_row
 
 log = logging.getLogger(__name__)
 
-PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at work is waited for without limit.
 _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
-_LAST_OWNERS = 8
+_HOPEFUL = relaying.AT_WORK, relaying.SILENT
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
 
 
@@ -58,45 +61,57 @@ def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) ->
 
 class Outcomes:
     def __init__(
-        self, store: PostgresStore, queue: Queue, peers: Peers, fleet: Fleet, finishing: Callable[[str], bool]
+        self,
+        store: PostgresStore,
+        queue: Queue,
+        saver: Saver,
+        fleet: Fleet,
+        relays: Relays,
+        debts: StoreDebts,
+        spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
-        self._store, self._queue, self._peers, self._fleet = store, queue, peers, fleet
-        self.actors = Actors(store, queue, peers, fleet, finishing)
+        self._store, self._queue, self._saver, self._fleet = store, queue, saver, fleet
+        self.salvage = Salvage(store, relays, debts, self._save_rows, fleet.is_dead, spawn)
+        self.actors = Actors(store, fleet, self.salvage.sender)
         self._saving: set[OutcomeKept] = set()
 
     async def wait(self, run: str, key: str, epoch: int) -> bool:
         """Return when the store says what became of this intent, or when nobody is left who could say.
 
-        The answer is whether its gateway, which is only silent, could still send it.
+        The answer is whether its relay, which is only silent, could still send it.
         """
-        sender = await self._queue.owner(run, epoch)
         places = Record(await self._store.rows(run, [Kind.PLACE])).places
         place = places.get(max((born for born in places if born <= epoch), default=0))
-        async for _ in self._while_hopeful(run, lambda: self.actors.is_silent(sender) or self._runner_is_silent(place)):
+        # Time is counted in answers from the store, so none passes while it is stalled.
+        waited = hopeless = 0.0
+        while True:
+            state = await self.salvage.effect(run, key, epoch)
             record = await self._read(run, key)
             if record.whole(key) or key not in record.intents:
                 return False
-        return self.actors.is_silent(sender)
-
-    async def await_stream(self, run: str, epoch: int, key: str) -> list[Part]:
-        """Return a stream that an owner before this epoch has read to its end, or nothing once none of them will."""
-        senders = {await self._queue.owner(run, earlier) for earlier in range(epoch)[1:][-_LAST_OWNERS:]}
-        async for _ in self._while_hopeful(run, lambda: any(map(self.actors.is_silent, senders))):
-            rows = await self._store.rows(run, [Kind.LEFT], key)
-            if parts := Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key):
-                return parts
-        return []
-
-    async def _while_hopeful(self, run: str, is_silent: Callable[[], bool]) -> AsyncIterator[None]:
-        """Yield for each look at the store, for as long as a node that is at work or silent may add to it."""
-        # Time is counted in answers from the store, so none passes while it is stalled.
-        waited = hopeless = 0.0
-        while hopeless < _NEWS_SECONDS:
-            yield
-            hope = self._at_work(run) or (waited < PATIENCE_SECONDS and is_silent())
+            if hopeless >= _NEWS_SECONDS:
+                return state in (relaying.SILENT, relaying.GIVEN_UP)
+            is_at_work = state in _HOPEFUL or any(run in runner.finishing for runner in self._fleet.runners)
+            hope = is_at_work or (waited < PATIENCE_SECONDS and self._runner_is_silent(place))
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def await_stream(self, run: str, epoch: int, key: str) -> list[Part]:
+        """Return a stream that a relay has read to its end for an earlier script, or nothing once none will."""
+        while (found := await self.salvage.stream(run, key)).state in _HOPEFUL:
+            await asyncio.sleep(_POLL_SECONDS)
+        if found.state == relaying.WHOLE and not found.parts[-1].failure:
+            return list(found.parts)
+        rows = await self._store.rows(run, [Kind.LEFT], key)  # A relay forgets one only once these are saved.
+        return Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key) or []
+
+    async def _save_rows(self, run: str, born: int, rows: list[Row]) -> None:
+        draft, saved = self._saver.draft(run, -born), asyncio.Event()
+        draft.rows += rows
+        draft.size += sum(len(row.data) for row in rows)
+        draft.waiters.append(lambda _: saved.set())
+        await saved.wait()
 
     async def await_alone(self, run: str) -> bool:
         """Whether all of a run's scripts but the latest have ended, or do so in good time."""
@@ -113,7 +128,7 @@ class Outcomes:
         if which in self._saving:
             return
         self._saving.add(which)
-        draft = self._peers.hub.saver.draft(news.run, -abs(which.epoch))
+        draft = self._saver.draft(news.run, -abs(which.epoch))
         if isinstance(news, Outcome):
             rows = [part_row(part, True) for part in news.parts]
         elif isinstance(news, Gone):
@@ -149,8 +164,8 @@ class Outcomes:
                 )
             suspects = unheard & _may_carry_out(run, record)
             away |= {born: record.places[born] for born in suspects if record.places[born].boot not in heard}
-            if key in record.intents:
-                alive += filter(None, [await self.actors.sender(run.id, record.intents[key])])
+            if key is not None and key in record.intents:
+                alive += filter(None, [await self.actors.sender(run.id, key, record.intents[key])])
             if force or not alive:
                 await self._store.write(
                     [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]
@@ -189,9 +204,6 @@ class Outcomes:
 
     async def _read(self, run: str, key: str) -> Record:
         return Record(await self._store.rows(run, [Kind.INTENT, *UNFENCED], key))
-
-    def _at_work(self, run: str) -> bool:
-        return self.actors.is_at_work(run) or any(run in runner.finishing for runner in self._fleet.runners)
 
     def _runner_is_silent(self, place: Place | None) -> bool:
         if place is None or self._fleet.is_dead(place):
