@@ -33,6 +33,7 @@ class Hosted(Protocol):
     """A session, as the hub sees it."""
 
     run: str
+    epoch: int
     owner: Owner
     detached: bool
 

@@ -53,7 +53,6 @@ class Saver:
         self._again: dict[Attempt, Draft] = {}  # Postponed ones that are due.
         self._writes: dict[asyncio.Task[None], float] = {}  # Each with the `since` of its oldest draft.
         self._busy: set[str] = set()  # The runs in those writes, and the postponed ones.
-        self._holders: set[Callable[[], None]] = set()
         self._next_write: asyncio.Handle | None = None
         self._next_release: asyncio.Handle | None = None
         self._gap_ends = 0.0
@@ -90,11 +89,6 @@ class Saver:
         waiting = (draft.since for (run, _), draft in self._drafts.items() if run not in self._locked)
         return now - min([next(waiting, now), *self._writes.values()])
 
-    def later(self, release: Callable[[], None]) -> None:
-        """Call `release` within `HOLD_SECONDS`. All are called together, so what they add shares a write."""
-        self._holders.add(release)
-        self._plan_release()
-
     async def persist(self, action: Callable[[], Awaitable[T]]) -> T:
         """Try something on the store until it works: a stall costs time, and nothing else."""
         delay = 0.02
@@ -125,9 +119,7 @@ class Saver:
             self._next_release = asyncio.get_running_loop().call_later(HOLD_SECONDS, self._release)
 
     def _release(self) -> None:
-        holders, self._holders, self._next_release = self._holders, set(), None
-        for release in holders:
-            release()
+        self._next_release = None
         for attempt in list(self._gathering):
             self.hurry(*attempt)
 

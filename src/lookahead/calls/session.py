@@ -1,20 +1,19 @@
-"""The gateway's side of one attempt at a run: get-or-start by key, plans, and resuming from the record."""
+"""One script's calls: get-or-start by key, plans, and resuming from the record."""
 
 from __future__ import annotations
 
 import asyncio
-import functools
 import math
 import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
-from typing import Any, cast
+from typing import Any
 
 from lookahead.calls.clearance import Clearance
 from lookahead.calls.counterpart import Counterpart
-from lookahead.calls.couriers import Courier, Order
+from lookahead.calls.couriers import Courier
 from lookahead.calls.delays import Delays
-from lookahead.calls.flight import MOVED, Flight
+from lookahead.calls.flight import Flight
 from lookahead.calls.hub import Hub
 from lookahead.calls.leftovers import Leftovers
 from lookahead.calls.line import Line, joined_lines
@@ -23,12 +22,14 @@ from lookahead.calls.proposals import Proposals
 from lookahead.calls.purse import Purse
 from lookahead.calls.recorder import Recorder
 from lookahead.calls.safe_places import SafePlaces
+from lookahead.calls.saving import InTouch
 from lookahead.calls.spacing import Spacing
 from lookahead.calls.states import State
 from lookahead.calls.timeline import Timeline
 from lookahead.calls.waste import Cost, Waste
 from lookahead.core.errors import PARKED
 from lookahead.core.identity import fences_of, is_lookup_key, write_of
+from lookahead.core.limits import PASSED
 from lookahead.core.messages import (
     ALONE,
     CALM,
@@ -58,7 +59,6 @@ from lookahead.core.messages import (
     TrailKept,
 )
 from lookahead.core.nodes import GoAhead
-from lookahead.core.orders import DRAIN, LET_GO, Flying
 from lookahead.dialects import asks_model
 from lookahead.quota.congestion import Scope
 from lookahead.quota.fairness import ANYONE, Owner
@@ -68,7 +68,6 @@ from lookahead.transport.framing import has_events
 
 Orphan = Callable[[str, int], Awaitable[bool | None]]
 
-_HANDOVER_SECONDS = 60.0  # For how long results that were fenced are kept for the run's next attempt here.
 _INTERRUPT_SECONDS = 0.25  # If Ctrl-C ends the script this soon after a hang-up, the call is left open for a resume.
 _INTERRUPTED = -2
 _SEAT_SECONDS = 0.1  # A seat that comes sooner was only a message away.
@@ -115,7 +114,6 @@ class Session:
         max_waste: float | None = None,
         orphan: Orphan | None = None,
         owner: Owner = ANYONE,
-        base: int = 0,
         line: Line | None = None,
     ) -> None:
         """`send` reaches the attempt's agent, and must not call back into the session.
@@ -123,7 +121,7 @@ class Session:
         `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
         says what became of it, or never will, and says whether a silent node could still send it. With it, each side
         effect waits for its runner's `GoAhead`, so a runner that has given none can vouch that it never left.
-        Epochs up to `base` are those of deleted runs.
+        With no `line` to a gateway, the session is served in this process. `epoch` is the one that starts the script.
         """
         self.hub, self.run, self.epoch, self.owner = hub, run, epoch, owner
         self.attempt = run, epoch
@@ -132,11 +130,13 @@ class Session:
             line, far = joined_lines(epoch)
             self.counterpart = Counterpart(hub, far, run, epoch, owner)
         self.line = line
-        self.recorder = Recorder(hub, run, epoch, self._fenced)
-        self.timeline = Timeline(self.recorder, functools.partial(hub.count, run))
+        self.recorder = Recorder(line, epoch, self._fenced)
+        self.timeline = Timeline(self.recorder, self.recorder.count)
         self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
         """Set once the script's exit or parking is saved, or to None if another attempt has taken the run."""
         self.detached = False
+        self.has_concluded = False  # The script has exited or parked.
+        self.has_finished = False  # It has run to its end.
         self.is_moving = False  # Its script lives on, for another gateway to take over.
         self.courier: Courier | None = None  # The link to its runner, if that sends requests.
         self.safe_places = SafePlaces()
@@ -178,33 +178,30 @@ class Session:
         self._lookups: set[asyncio.Task[None]] = set()
         self._maybe_cut: set[str] = set()  # Side effects whose streams an earlier gateway may still be reading.
         self._behind_cut: dict[str, Need] = {}  # These wait to know, since the script's session may have died with one.
-        self._calming: set[str] = set()
+        self._calming: dict[str, asyncio.Task[None]] = {}
         self.held_up_at = -math.inf  # When the script last stopped waiting for a move, or for word of another node.
         self._landed = asyncio.Event()
-        self._earlier = cast("Session | None", hub.sessions.get(run))
-        if self._earlier and self._earlier.epoch <= base:
-            self._earlier.detach()
-        elif self._earlier:
-            self._inherit(self._earlier)
+        if (earlier := hub.sessions.get(run)) and earlier.epoch < epoch:
+            earlier.detach()
         hub.sessions[run] = self
 
     # The attempt's life.
 
     async def open(self, fresh: bool = False) -> Record:
-        """Load the run's record, unless it is known to be empty, and ask for its seat in each quota."""
-        earlier, self._earlier = self._earlier, None
-        if earlier:
-            await earlier.flushed()
-        record = Record() if fresh else await self.recorder.read(*Kind)
-        self._recall_waste(self.timeline.resume_from(record))
-        self.recorder.resume_from(record)
-        self._resumed_at = self.recorder.mark
-        self._record.parts = {**record.parts, **self._record.parts}
-        self._record.intents, self._record.marks = record.intents, record.marks
+        """For a session with no gateway: load the run's record, unless it is known to be empty, and take its seats."""
+        assert self.counterpart
+        record = Record() if fresh else Record(await self.counterpart.scribe.read(*Kind))
+        self.resume_from(record)
         if not self.detached:
             is_new = not (record.trail or record.parts)
             await asyncio.gather(*(self._take_seat(quota, is_new) for quota in self._likely_quotas()))
         return record
+
+    def resume_from(self, record: Record) -> None:
+        self.recorder.resume_from(record)
+        self._recall_waste(self.timeline.resume_from(record))
+        self._resumed_at = self.recorder.mark
+        self._record.parts, self._record.intents, self._record.marks = dict(record.parts), record.intents, record.marks
 
     def _likely_quotas(self) -> list[str]:
         gates, program = self.hub.gates, self.owner.program
@@ -277,7 +274,7 @@ class Session:
         self._calls = {key: call for key, call in list(self._calls.items()) if call.detach()}
         for flight in self.revoked.values():
             flight.hang_up()
-        for task in self._lookups:
+        for task in (*self._lookups, *self._calming.values()):
             task.cancel()
         for gate in self.hub.gates.values():
             gate.leave(self.run)
@@ -307,7 +304,7 @@ class Session:
     def is_in_touch(self) -> bool:
         """Whether the script is waiting for nothing but its own calls."""
         is_unfunded = self.purse is not None and self.purse.is_waiting
-        return not (self._lookups or self.recorder.is_behind or is_unfunded) and self.hub.contact.is_fresh
+        return not (self._lookups or self.recorder.is_behind or is_unfunded)
 
     async def flushed(self) -> None:
         """Wait until everything received so far is saved."""
@@ -326,29 +323,10 @@ class Session:
     async def _linger(self) -> None:
         await self.idle()
         self.hub.upstream.release(self.attempt)
-        if any(call.done for call in self._calls.values()):
-            await asyncio.sleep(_HANDOVER_SECONDS)
         if self.hub.sessions.get(self.run) is self:
             del self.hub.sessions[self.run]
 
-    def is_owed(self, key: str) -> bool:
-        return key in self._calls and self._calls[key].is_owed
-
-    def leave_streams(self) -> None:
-        """After `detach` and `flushed`, pass on the answers of which the store has refused the rest."""
-        for call in self._calls.values():
-            call.leave_for_next_owner()
-
-    def _inherit(self, earlier: Session) -> None:
-        earlier.detach()
-        for key, call in list(earlier._calls.items()):
-            # An attempt in between may have had another result for the key. It cannot have sent the side effect.
-            if call.effect or (earlier.epoch + 1 == self.epoch and not call.may_be_deleted):
-                self._calls[key] = earlier._calls.pop(key)
-                call.move_to(self)
-
     def _fenced(self) -> None:
-        self.let_go()
         self.detach()
         self._end_with(None)
 
@@ -359,6 +337,7 @@ class Session:
     def _finish(self, ending: Ending) -> None:
         if ending.code == _INTERRUPTED:
             self._closings.clear()
+        self.has_concluded, self.has_finished = True, not (ending.park or PASSED in ending.notes)
         self.detach()
         if not ending.park:
             self.timeline.close()
@@ -370,56 +349,6 @@ class Session:
     async def _end_once_cleared(self, ending: Ending) -> None:
         await self.leftovers.cleared()
         self.recorder.end(ending, lambda: self._end_with(ending))
-
-    # For a live script that has come from another gateway.
-
-    def unfinished(self) -> dict[str, int]:
-        """How many parts are saved of each read that has no last part, and that nobody is making."""
-        record = self._record
-        started = record.parts.keys() - self._calls.keys() - record.intents.keys()
-        return {key: len(record.parts[key]) for key in started if not record.whole(key)}
-
-    def discard(self, key: str) -> None:
-        """No script has seen what is saved of this read."""
-        del self._record.parts[key]
-        self.recorder.forget(key, lambda: None)
-
-    def take_over(self, flying: Flying, order: Order) -> None:
-        """Go on with a try that the runner has in flight, unless the call has another answer already."""
-        key = flying.key
-        if self.detached or key in self._calls or self._record.whole(key):
-            if not self.detached:
-                order.steer(DRAIN)
-            order.steer(LET_GO)
-            return
-        if key in self._record.parts and not flying.seen:  # What is saved may be another try's.
-            self.discard(key)
-        self._record.parts.pop(key, None)
-        self._calls[key] = call = Occurrence(self, key, flying.call, flying.request)
-        call.take_over(flying, order)
-
-    def let_go(self) -> None:
-        """Leave the tries that the runner is sending to the script's next gateway."""
-        for flight in list(self.flights):
-            if flight.moves_with_script and flight.at_runner and (call := flight.owner):
-                flight.at_runner.steer(LET_GO)
-                call.stop(MOVED)
-                call.give_up()
-
-    def restore(self, parts: Sequence[Part], effect: bool) -> None:
-        """Save parts that the script's runner has kept."""
-        if self.detached:
-            return
-        key, number, whole = parts[-1].key, parts[-1].number, parts[-1].last
-        if call := self._calls.pop(key, None):
-            self.proposals.discard(call)
-            call.abort()
-        self._record.parts.pop(key, None)
-        if whole:
-            self._spent.add(key)
-        for part in parts:
-            self.recorder.part(part, effect, whole, None)
-        self.recorder.after(lambda: self.send(Kept(key, number)))
 
     # Messages.
 
@@ -450,8 +379,8 @@ class Session:
         elif key.startswith(f"{CALM}0.") and need.call.line:
             self._answer(key, 0.0, need.call.line)
         elif key.startswith(CALM):
-            self._calming.add(key)
-            self.hub.watch(asyncio.create_task(self._say_if_calm(key, need.call.line)))
+            self._calming[key] = self.hub.watch(asyncio.create_task(self._say_if_calm(key, need.call.line)))
+            self._calming[key].add_done_callback(lambda _: self._calming.pop(key, None))
         elif key.startswith(ALONE) and self.await_alone:
             self._ask_around(self._grant_once_alone(need))
         elif key in self._record.parts:
@@ -479,21 +408,20 @@ class Session:
         self.send(Kept(key, 0))
 
     async def _say_if_calm(self, key: str, calls: str) -> None:
-        seconds, contact = int(key.removeprefix(CALM).partition(".")[0]) / 1000, self.hub.contact
-        while key in self._calming and not self.detached:
+        seconds = int(key.removeprefix(CALM).partition(".")[0]) / 1000
+        while True:
             if self.purse and self.purse.is_empty:
                 await asyncio.sleep(0.25)
                 continue
-            await contact.confirm()
-            if self.is_in_touch and key in self._calming:
-                owed = seconds - (time.monotonic() - max(self.held_up_at, self.recorder.stalled_at, contact.back_at))
+            in_touch_for = await self.line.ask(InTouch())
+            if in_touch_for is not None and self.is_in_touch:
+                owed = seconds - min(in_touch_for, time.monotonic() - max(self.held_up_at, self.recorder.stalled_at))
                 if owed <= 0 and not calls:
                     return self.send(Granted(key))
                 return self._answer(key, max(owed, 0.01) if owed > 0 else 0.0, calls)
             await asyncio.sleep(0.05)
 
     async def _is_alone(self) -> bool:
-        await self.flushed()  # Until its place is saved, the script before this one would pass for the latest.
         return self.await_alone is None or await self.await_alone()
 
     async def _grant_once_alone(self, need: Need) -> None:
@@ -530,9 +458,7 @@ class Session:
             may_land = await self._orphan(key, self._record.intents[key])
         if need.may_repeat and not (may_land or _sendable(need.request)):
             may_land = not await self._is_alone()
-        record = await self.recorder.read(
-            *((Kind.INTENT, Kind.UNSENT, Kind.OUTCOME) if need.effect else (Kind.RESULT,))
-        )
+        record = await self.recorder.read(key)
         if parts := record.whole(key):
             self._record.parts[key] = parts
             self._replay(key)
@@ -670,7 +596,8 @@ class Session:
         self.recorder.span(span_of(made), is_urgent=True)
 
     def _on_leave(self, leave: Leave) -> None:
-        self._calming.discard(leave.key)
+        if calming := self._calming.get(leave.key):
+            calming.cancel()
         self._behind_cut.pop(leave.key, None)
         call = self._calls.get(leave.key)
         if leave.error and call and call.flight:
@@ -765,7 +692,9 @@ class Session:
     # For this session's calls and flights.
 
     def send(self, message: Any) -> None:
-        if not self.detached:
+        if type(message) is GoAhead:
+            asyncio.get_running_loop().call_soon(self.receive, message)
+        elif not self.detached:
             self._send(message)
 
     def ask_runner(self) -> int:

@@ -49,6 +49,4 @@ def holds_rows(value: object, names: Collection[str] = ()) -> bool:
 
 def _is_list_of_rows(value: object) -> bool:
     """The messages of one conversation are one row."""
-    return (
-        isinstance(value, list) and len(value) > 1 and not all(isinstance(it, dict) and "role" in it for it in value)
-    )
+    return isinstance(value, list) and len(value) > 1 and not all(isinstance(it, dict) and "role" in it for it in value)

@@ -248,7 +248,8 @@ def _csv_rows(
             raise _Bad(
                 f"has {len(cells)} fields, and the header names {sum(map(bool, header))}: begin the file with the "
                 f"columns' names, and put quotes around any field that holds a {reading.delimiter!r}"
-                + f", or write {{{header[0]}}} if that is its only column" * (len(header) == 1 and not any(names))
+                + f", or write {{{header[0]}}} if that is its only column"
+                * (len(header) == 1 and not any(names))
             )
         if not header[0] and cells[0] and not cells[0].isdecimal() and "" in names:
             raise _Bad(f"has {cells[0][:50]!r} in a column with no name: name that column in the header")

@@ -1,9 +1,9 @@
 """How a live script moves from one gateway to another, when its gateway dies, drains or is full.
 
-A script outlives its connection. Its runner keeps all that the gateway may not have saved, and calls a script with no
-gateway a *stray*. The store decides who owns the run, as ever: a claim raises the epoch, which fences the old gateway.
-The new one reads the record, finds in it where the script is, and asks that runner to let it `Adopt` the script. The
-runner then sends again whatever the record lacks, and the script notices only a wait.
+A script and its session outlive their connection. A runner calls a script with no gateway a *stray*. The store decides
+who owns the run, as ever: a claim raises the epoch, which fences the old gateway. The new one reads the record, finds
+in it where the script is, and asks that runner to let it `Adopt` the script. The session then sends again whatever the
+record may lack, and the script notices only a wait.
 
 A script is named by its run and `born`, the epoch of the attempt that started it.
 """
@@ -14,8 +14,11 @@ from collections.abc import Sequence
 from hashlib import sha256
 from typing import NamedTuple
 
-from lookahead.core.messages import Part
 from lookahead.core.wire import record
+
+# Seconds from when the last gateway is told to stop.
+FINISH_SECONDS = 15.0  # Until then, a script's own side effects are left to end.
+LAST_SECONDS = 120.0  # Until then, a stream may end, and a script may come to a safe point.
 
 # From the gateway.
 
@@ -38,12 +41,6 @@ class Adopt(NamedTuple):
     trail: int  # How many entries are saved,
     last: bytes  # and their `seal_of`. Anything else than the script's own means that the run has gone on without it.
     written: tuple[int, int]  # How many bytes of each output stream are saved.
-    local: bool  # As in `Assign`.
-
-
-@record
-class Synced(NamedTuple):
-    """In an `Envelope`. All that came before `Sync` is saved."""
 
 
 # From the runner.
@@ -74,25 +71,7 @@ class NoScript(NamedTuple):
 
 @record
 class Rejoined(NamedTuple):
-    """The script is this gateway's. These are the calls of which the record may have only the start."""
-
-    reading: tuple[str, ...]  # The script has read the start, and waits for the rest.
-    restoring: tuple[str, ...]  # The rest comes in a `Restore`.
-    left: tuple[str, ...]  # The script has hung up.
-    answered: tuple[str, ...] = ()  # Apart from those, its latest side effects. A store that has gone back lacks some.
-
-
-@record
-class Restore(NamedTuple):
-    """Save these parts of a call that an earlier gateway made or granted. Answered by `Kept`."""
-
-    parts: tuple[Part, ...]
-    effect: bool
-
-
-@record
-class Sync(NamedTuple):
-    """Answered by `Synced`, so that the runner can forget what it has kept for another gateway."""
+    """The script is this gateway's."""
 
 
 def seal_of(entries: Sequence[bytes]) -> bytes:

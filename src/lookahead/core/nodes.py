@@ -19,8 +19,7 @@ SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and 
 # It does so after `SILENT_SECONDS` already if the runner is absent, as `core.presence` means it.
 SOONEST_LOST_SECONDS, LOST_SECONDS = 3.0, 8.0
 ABANDON_SECONDS = 10.0  # A runner hangs up on a gateway that it has not heard for this long, and calls again.
-SERVING_SECONDS = 0.25
-TRYOUT = 0  # The epoch of an attempt that only tries whether a live run can be replayed: see `gateway.runs.tryouts`.
+TRYOUT = 0  # The epoch of an attempt that only tries whether a live run can be replayed: see `runner.tryout`.
 DRAINING_FILE = "draining"  # In its data folder, a runner that drains lists the runs that it is waiting for.
 
 
@@ -115,6 +114,17 @@ class Unsent(NamedTuple):
 
 
 @record
+class LateRows(NamedTuple):
+    """What became of the calls of a script that its run has gone on without. Any gateway takes it."""
+
+    run: str
+    epoch: int  # The one that started the script.
+    number: int
+    rows: tuple[tuple[int, str, int, bytes], ...]
+    counts: Any = None  # As in `calls.saving`.
+
+
+@record
 class FilePiece(NamedTuple):
     """Of the files that a script made: see `core.kept`. Any gateway takes it, and answers `FilePieceKept`."""
 
@@ -137,6 +147,61 @@ class Usage(NamedTuple):
 @record
 class Resting(NamedTuple):
     """In an `Envelope`, with a beat: the script has used no CPU since the last, and is in no call."""
+
+
+@record
+class Doing(NamedTuple):
+    """In an `Envelope`: how far the script has got, for `gateway.runs.witness`."""
+
+    reads: int = 0  # Calls so far that are no side effects. A replay asks for them all again.
+    progress: int = 0  # As in `record.steps`.
+    is_waiting: bool = False  # For the answer to a request.
+    has_news: bool = False  # It has printed or done something that no earlier attempt had saved.
+    quotas: tuple[str | None, ...] = ()  # Those that it has needed.
+
+
+@record
+class AwaitOutcome(NamedTuple):
+    """A question, as are the next three. `gateway.runs.outcomes` answers this and the next two."""
+
+    key: str
+    epoch: int
+
+
+@record
+class AwaitAlone(NamedTuple):
+    pass
+
+
+@record
+class AwaitStream(NamedTuple):
+    key: str
+
+
+@record
+class TryOut(NamedTuple):
+    """Could the run be resumed on another runner? The answer is None if none can tell just now."""
+
+
+@record
+class Verdict(NamedTuple):
+    """In an `Envelope`, from the runner that has tried that."""
+
+    may_move: bool
+    obstacle: str = ""
+
+
+class Why:
+    """The reasons for which a script leaves its gateway."""
+
+    EVICTED, STREAM_CUT, OUT_OF_BUDGET, HANDED_OVER = "evicted", "stream cut", "out of budget", "handed over"
+
+
+@record
+class Quit(NamedTuple):
+    """In an `Envelope`: the script has stopped where that does no harm. Only one that is handed over lives on."""
+
+    why: str
 
 
 # From the gateway.
@@ -167,8 +232,29 @@ class Inquire(NamedTuple):
 
 
 @record
-class Serving(NamedTuple):
-    """In an `Envelope`, for a run with a time limit, every `SERVING_SECONDS` unless it is waiting for the cluster."""
+class SavedRows(NamedTuple):
+    """Just before an `Assign`: some of the rows that the session needs to replay the run's calls."""
+
+    rows: tuple[tuple[int, str, int, bytes], ...]
+
+
+@record
+class Depart(NamedTuple):
+    """In an `Envelope`: `Quit` for this reason, if and when that does no harm."""
+
+    why: str
+
+
+@record
+class Ration(NamedTuple):
+    """In an `Envelope`: whether the session may start guesses. It may with each new gateway."""
+
+    may_guess: bool
+
+
+@record
+class ShowFlights(NamedTuple):
+    """A question, for the web page. Its answer is the spans of the calls in flight, once the others are saved."""
 
 
 @record
@@ -204,13 +290,6 @@ class Cleared(NamedTuple):
 
 
 @record
-class Queued(NamedTuple):
-    """In an `Envelope`, for a run with a time limit: a call that it needs waits for quota, or none does any more."""
-
-    waiting: bool
-
-
-@record
 class FilePieceKept(NamedTuple):
     run: str
     attempt: int
@@ -238,7 +317,9 @@ class OutcomeKept(NamedTuple):
     epoch: int = 0  # That of an `Unsent`, minus that of an `Outcome`, or the `born` of a `Gone`.
 
 
-def receipt_for(news: Outcome | Unsent | Gone) -> OutcomeKept:
+def receipt_for(news: Outcome | Unsent | Gone | LateRows) -> OutcomeKept:
+    if isinstance(news, LateRows):
+        return OutcomeKept(news.run, f"#{news.number}", news.epoch)
     if isinstance(news, Gone):
         return OutcomeKept(news.run, "", news.born)
     if isinstance(news, Unsent):
@@ -261,7 +342,7 @@ class GoAhead(NamedTuple):
 
 @record
 class Envelope(NamedTuple):
-    """One of `core.messages`, between an attempt's agent and its session."""
+    """A message on the line between a script's session and its gateway: see `calls.line`."""
 
     run: str
     epoch: int

@@ -9,6 +9,8 @@ from __future__ import annotations
 import asyncio
 import math
 import random
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from lookahead.core.channel import Channel
@@ -24,17 +26,19 @@ from lookahead.core.nodes import (
     Ended,
     Envelope,
     Fetch,
+    LateRows,
     Outcome,
     OutcomeKept,
     Revoke,
     Saved,
-    Unsent,
+    SavedRows,
     receipt_for,
 )
-from lookahead.core.orders import Landed, Recount, Send, Steer
+from lookahead.core.orders import Recount
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.roster import Tickets
 from lookahead.runner.sender import Line, Sender
+from lookahead.store.base import Kind
 
 OUTCOME_RETRY_SECONDS = 2.0
 DOUBT_SECONDS = 3.0  # The scripts of a gateway that is silent for this long are reported, in case it has lost them.
@@ -42,7 +46,12 @@ ALONE_SECONDS = 60.0  # A runner that reaches no gateway for this long ends its 
 IDLE_BEATS = 4  # With each beat, so many of the gateways that have no attempt here get one, however many there are.
 _LONGEST_PAUSES = 1.0, 1.0, 1.0, 2.0, 4.0  # A gateway waits 6 s for runners to gather.
 
-News = Outcome | Unsent | Gone
+News = Outcome | Gone | LateRows
+
+
+def _is_outcome(news: News) -> bool:
+    """Tell whether a run may be waiting for this."""
+    return any(row[0] != Kind.TIMELINE for row in news.rows) if type(news) is LateRows else type(news) is Outcome
 
 
 def _urgent(state: Beat) -> tuple[object, ...]:
@@ -76,6 +85,7 @@ class Link:
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self.preparing: set[asyncio.Task[None]] = set()
         self.saved: dict[int, Saved] = {}  # By stream, for the next `Assign`.
+        self.rows: list[tuple[int, str, int, bytes]] = []  # Likewise.
         self.silence = 0.0
         self._bundles: dict[str, asyncio.Future[bytes | None]] = {}
         self._heard = channel.heard
@@ -115,6 +125,7 @@ class Links:
         self.tickets = Tickets()
         self._strays: dict[str, Attempt] = {}  # The latest for each run.
         self._news: dict[OutcomeKept, tuple[News, float]] = {}  # Not yet saved, and when to send each.
+        self._once_saved: dict[OutcomeKept, Callable[[], None]] = {}
         self._alone = 0.0
         self._is_due = False
 
@@ -127,7 +138,7 @@ class Links:
 
     def unsettled(self) -> set[str]:
         """The runs of which this runner has something to save, and should not leave before it has."""
-        news = {news.run for news, _ in self._news.values() if self.open or type(news) is not Gone}
+        news = {news.run for news, _ in self._news.values() if self.open or _is_outcome(news)}
         return news.union(self.sender.awaited_runs(), self._strays, *(link.attempts for link in self.open))
 
     def forget_tickets(self, running: set[str]) -> None:
@@ -135,7 +146,7 @@ class Links:
         self.tickets.forget_all_but(running | self.unsettled() | {receipt.run for receipt in self._news})
 
     def finishing(self) -> set[str]:
-        return {news.run for news, _ in self._news.values() if type(news) is not Gone}
+        return {news.run for news, _ in self._news.values() if _is_outcome(news)}
 
     def close(self, link: Link) -> None:
         self.open.remove(link)
@@ -149,12 +160,6 @@ class Links:
             attempt = link.attempts.get(message.run)
             if attempt and attempt.epoch == message.epoch:
                 attempt.receive(message.message)
-        elif type(message) is Send:
-            attempt = link.attempts.get(message.run)
-            if not (attempt and not attempt.over and attempt.uplink.carry_out(message, link.line)):
-                link.channel.send(Landed(message.number))
-        elif type(message) is Steer:
-            link.line.steer(message)
         elif type(message) is Recount:
             for other in self.open:
                 if other.line.name == message.link:
@@ -167,6 +172,8 @@ class Links:
             self.tickets.keep(message)
         elif type(message) is Saved:
             link.saved[message.stream] = message
+        elif type(message) is SavedRows:
+            link.rows += message.rows
         elif type(message) is Revoke:
             self._revoke(message.run, message.epoch)
         elif type(message) is Release:
@@ -178,9 +185,16 @@ class Links:
             link.fetched(message)
         elif type(message) is OutcomeKept:
             self._news.pop(message, None)
+            if then := self._once_saved.pop(message, None):
+                then()
         else:
             return False
         return True
+
+    def hold(self, link: Link, attempt: Attempt) -> None:
+        """Note that this connection's gateway has the attempt now."""
+        link.attempts[attempt.assign.run] = attempt
+        attempt.on_leaving = partial(self._release, link, attempt)
 
     def ended(self, attempt: Attempt, assigned_on: Link) -> None:
         """All of its processes are gone."""
@@ -189,11 +203,14 @@ class Links:
         elif not attempt.exited:
             self.deliver(Gone(attempt.assign.run, attempt.assign.epoch))
         if not attempt.adoptable:
+            attempt.dismiss()
             for holder, held in self._find(attempt.assign.run):
                 if held is attempt:
                     del holder[attempt.assign.run]
 
-    def deliver(self, news: News) -> None:
+    def deliver(self, news: News, then: Callable[[], None] | None = None) -> None:
+        if then:
+            self._once_saved[receipt_for(news)] = then
         self._news[receipt_for(news)] = news, 0.0
         self._send_soon()
 
@@ -209,7 +226,7 @@ class Links:
             link.line.beaten_at = asyncio.get_running_loop().time()
         self._alone = 0.0 if self.open else self._alone + BEAT_SECONDS
         while self._strays and self._alone > ALONE_SECONDS:
-            self._strays.popitem()[1].cut_off()
+            self._strays.popitem()[1].dismiss()
         self._send()
 
     def _find(self, run: str) -> list[tuple[dict[str, Attempt], Attempt]]:
@@ -220,15 +237,17 @@ class Links:
         for holder, attempt in self._find(run):
             if attempt.epoch <= epoch:
                 del holder[run]
-                attempt.cut_off()
+                attempt.dismiss()
 
     def _release(self, link: Link, attempt: Attempt) -> None:
         run = attempt.assign.run
+        if link.attempts.get(run) is not attempt:
+            return
         del link.attempts[run]
         attempt.release()
         is_superseded = attempt.epoch == TRYOUT or any(other.epoch > attempt.epoch for _, other in self._find(run))
         if is_superseded or not attempt.adoptable:
-            return attempt.cut_off()
+            return attempt.dismiss()
         self._revoke(run, attempt.epoch)
         self._strays[run] = attempt
         self._send_soon()
@@ -238,8 +257,8 @@ class Links:
             if attempt.assign.epoch == adopt.born and attempt.epoch < adopt.epoch and attempt.may_join(adopt):
                 del holder[adopt.run]
                 self._revoke(adopt.run, adopt.epoch - 1)
-                link.attempts[adopt.run] = attempt
-                return attempt.join(adopt, link.line)
+                self.hold(link, attempt)
+                return attempt.join(adopt, link.channel.send)
         self._revoke(adopt.run, adopt.epoch - 1)
         link.channel.send(Envelope(adopt.run, adopt.epoch, NoScript()))
 
@@ -256,7 +275,9 @@ class Links:
         now, one = asyncio.get_running_loop().time(), random.choice(heard)
         for name, (news, due) in self._news.items():
             if due <= now:
-                for link in [one] if type(news) is Gone else self.open:
+                one.channel.send(self.tickets.attach(news))
+                news = news._replace(counts=None) if type(news) is LateRows else news  # Figures are counted once.
+                for link in self.open - {one} if _is_outcome(news) else ():
                     link.channel.send(self.tickets.attach(news))
                 self._news[name] = news, now + OUTCOME_RETRY_SECONDS
         holders = (self._strays, *(link.attempts for link in self.open if link not in heard))

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from lookahead.calls.hub import Hub
 from lookahead.core import machine
 from lookahead.core.errors import UsageError
 from lookahead.core.handover import Gone
@@ -22,7 +23,6 @@ from lookahead.core.nodes import (
     BEAT_SECONDS,
     DRAINING_FILE,
     SILENT_SECONDS,
-    TRYOUT,
     Alive,
     Assign,
     Beat,
@@ -65,6 +65,7 @@ class Runner:
         self._links = Links(Sender(self._disk or self._boot, self._boot))
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
+        self._seeing_out: dict[Attempt, asyncio.Task[None]] = {}  # Their scripts have ended, and their sessions not.
         self._draining = self._evicting = self._leaving = False
         self._lag = Lag()
         self._resting_until = 0.0
@@ -78,13 +79,14 @@ class Runner:
         loop = asyncio.get_running_loop()
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
+        self._hub = Hub(None, {})  # type: ignore[arg-type]
         await self._workshop.try_walls()
         self._pulse.beaten()
         async with asyncio.TaskGroup() as group:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
             chores.append(group.create_task(self._lag.watch(self._round_trip)))
-            while not self._leaving and (not self._draining or self._attempts or self._links.unsettled()):
+            while not self._leaving and (not self._draining or self._attempts or self._unsettled()):
                 await asyncio.sleep(BEAT_SECONDS)
                 self._links.check()
                 self._beat()
@@ -122,8 +124,13 @@ class Runner:
     def _round_trip(self) -> float:
         return min((channel.acknowledgements.round_trip for channel in self._links.channels()), default=0.0)
 
+    def _unsettled(self) -> set[str]:
+        """Return the runs whose scripts have ended, and for which this runner still has work."""
+        sending = (each for each in self._seeing_out if each.stay and each.stay.session.flights)
+        return self._links.unsettled() | {attempt.assign.run for attempt in sending}
+
     def _name_runs(self) -> None:
-        runs = {attempt.assign.run for attempt in self._attempts} | self._links.unsettled()
+        runs = {attempt.assign.run for attempt in self._attempts} | self._unsettled()
         with suppress(OSError):
             Path(self._node.data, DRAINING_FILE).write_text("".join(f"{run}\n" for run in sorted(runs)))
 
@@ -207,13 +214,19 @@ class Runner:
             task.add_done_callback(link.preparing.discard)
 
     def _accept(self, link: Link, assign: Assign) -> None:
-        saved, link.saved = link.saved, {}
+        saved, rows, link.saved, link.rows = link.saved, link.rows, {}, []
         if self._draining or self._running() >= self._capacity:
             link.channel.send(self._state())
             link.channel.send(Ended(assign.run, assign.epoch, f"{self._node.name} has no room", blame=False))
             return
-        deliver = (lambda news: None) if assign.epoch == TRYOUT else self._links.deliver
-        attempt = link.attempts[assign.run] = Attempt(assign, link.channel.send, deliver, saved)
+        try:
+            attempt = Attempt(self._hub, assign, link.channel.send, self._links.deliver, saved, rows)
+        except Exception as error:  # One run's record must not close the connection that the others share.
+            log.exception("the record of run %r cannot be read", assign.run)
+            reason = f"its record could not be read ({type(error).__name__}): see the log of {self._node.name}"
+            link.channel.send(Ended(assign.run, assign.epoch, reason, blame=True, final=True))
+            return
+        self._links.hold(link, attempt)
         self._attempts[attempt] = asyncio.create_task(
             attempt.run(self._workshop, link.fetch, self._harvester, self._beat)
         )
@@ -225,6 +238,8 @@ class Runner:
             self._resting_until = time.monotonic() + REST_SECONDS
             self._beat()
         self._links.ended(attempt, link)
+        self._seeing_out[attempt] = asyncio.create_task(attempt.see_out())
+        self._seeing_out[attempt].add_done_callback(lambda _: self._seeing_out.pop(attempt))
 
     def _running(self) -> int:
         if time.monotonic() < self._resting_until:
@@ -232,7 +247,7 @@ class Runner:
         return sum(not attempt.over for attempt in self._attempts)
 
     def _state(self) -> Beat:
-        finishing = {attempt.assign.run for attempt in self._attempts if attempt.finishing}
+        finishing = {attempt.assign.run for attempt in (*self._attempts, *self._seeing_out) if attempt.finishing}
         finishing |= self._links.finishing()
         suspects = sum(attempt.suspect and not attempt.over for attempt in self._attempts)
         running, reading = self._running(), self._pressure.reading
@@ -254,7 +269,7 @@ class Runner:
             await asyncio.to_thread(self._pressure.sample, scripts, expected, passing)
             for attempt in self._attempts:
                 attempt.look_for_rest()
-            self._links.forget_tickets({attempt.assign.run for attempt in self._attempts})
+            self._links.forget_tickets({attempt.assign.run for attempt in (*self._attempts, *self._seeing_out)})
             await asyncio.sleep(BEAT_SECONDS)
 
     async def _prune(self) -> None:

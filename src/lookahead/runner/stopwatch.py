@@ -6,9 +6,9 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from lookahead.core.nodes import SERVING_SECONDS
 from lookahead.process import proc
 
+SERVING_SECONDS = 0.25
 _LOOKS, _SHORTEST_LOOK, _LONGEST_LOOK = 50, 0.1, 2.0  # At the waits for a core: in one limit, and the seconds between.
 _NICENESS = 16  # Its place in `proc.status`.
 
@@ -41,7 +41,7 @@ class Stopwatch:
         self._is_queued = self._is_moving_files = self.has_expired = False
         self._since, self._looked_at, self._core_waits = 0.0, self._loop.time(), CoreWaits()
         self._look = min(max((limit or 0.0) / _LOOKS, _SHORTEST_LOOK), _LONGEST_LOOK)
-        self._served_until = math.inf  # Until the gateway first says so.
+        self._served_until = math.inf  # Until it is first told so.
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, script: int) -> None:
@@ -58,7 +58,7 @@ class Stopwatch:
         self._update()
 
     def served(self) -> None:
-        """The gateway has said that all is well. Time counts for only a little longer, unless it says so again."""
+        """The script is not waiting for the cluster. Time counts for only a little longer, unless this is repeated."""
         self._count()
         self._served_until = self._loop.time() + 2 * SERVING_SECONDS
         self._update()

@@ -12,7 +12,6 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from lookahead.calls.session import Session
 from lookahead.cluster.health import CALLERS, survey
 from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node, load
@@ -23,7 +22,6 @@ from lookahead.store.record import Span
 
 _T = TypeVar("_T")
 _WAITING = (State.ASKING.value, State.HOPING.value)
-_FLUSH_SECONDS = 0.5
 
 
 class NodeState(NamedTuple):
@@ -163,14 +161,7 @@ class Fleet:
         return answer(Account(self._desk.boot, pools))
 
     async def serve_flights(self, request: web.Request) -> web.Response:
-        if not isinstance(session := self._desk.hub.sessions.get(request.query.get("id", "")), Session):
-            return answer([])
-        now = time.time()
-        spans = [flight.span_so_far(now) for flight in session.flights if flight.started or not flight.guess]
-        session.recorder.save_spans()
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(session.recorder.flushed(), _FLUSH_SECONDS)
-        return answer(spans)
+        return answer(await self._desk.flights(request.query.get("id", "")))
 
     async def _ask(self, gateway: Node, path: str, kind: type[_T], **query: str) -> _T | None:
         url, headers = self._config.api_url(gateway) + path, {"Authorization": f"Bearer {self._config.secret}"}

@@ -30,7 +30,7 @@ from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
 from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
-from lookahead.store.record import Record, trail_row
+from lookahead.store.record import Record, Span, trail_row
 from lookahead.store.teams import Teams
 
 _DELETE_TRIES = 12
@@ -250,6 +250,11 @@ class Desk:
         ]
         # Of the lives of one node, show the live one.
         return list({node["name"]: node for node in gateways + relays + runners}.values())
+
+    async def flights(self, run: str) -> list[Span]:
+        """Return the spans of a run's calls in flight, if this gateway has the run."""
+        owned = self._host.owned.get(run)
+        return await owned.attempt.flights() if owned and owned.attempt else []
 
     def quotas(self) -> list[dict[str, Any]]:
         """For each limit of each quota: the live gateways' shares and demand, and who holds this gateway's slots."""

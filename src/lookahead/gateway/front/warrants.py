@@ -13,7 +13,7 @@ from lookahead.core.callers import Caller
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Dismissed, Identity, Roll, Ticket, Ticketed, listed_gateways, ticket_for
-from lookahead.core.nodes import FilePiece, Outcome, Unsent
+from lookahead.core.nodes import FilePiece, LateRows, Outcome, Unsent
 from lookahead.gateway.front.tokens import Tokens
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.peers import Peers
@@ -63,6 +63,8 @@ class Warrants:
             return Strays(tuple(script for script in message.scripts if (script[0], script[2]) in held))
         if type(message) is Gone:
             return message if message in held else None
+        if type(message) is LateRows:
+            return message if message[:2] in held else None
         if type(message) in (Outcome, Unsent):
             return message if any(run == message.run and born <= message.epoch for run, born in held) else None
         return message

@@ -13,20 +13,18 @@ from functools import partial
 from typing import Any
 
 from lookahead.calls.hub import Hub
-from lookahead.calls.purse import Purse
 from lookahead.core.job import Job, with_keys
 from lookahead.core.nodes import BEAT_SECONDS, TRYOUT
 from lookahead.gateway.members.fleet import WARM_SECONDS, Fleet, Runner
 from lookahead.gateway.runs.admission import Admission
-from lookahead.gateway.runs.attempt import HANDED_OVER, LAST_SECONDS, OUT_OF_BUDGET, TAKEOVER_SECONDS, Attempt, Cut
+from lookahead.gateway.runs.attempt import HANDED_OVER, OUT_OF_BUDGET, TAKEOVER_SECONDS, Attempt, Cut
 from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.gateway.runs.strain import Strain
 from lookahead.gateway.runs.tenancy import Tenancy
 from lookahead.gateway.runs.tryouts import Tryout
 from lookahead.gateway.runs.witness import Witness
-from lookahead.store.base import Kind
 from lookahead.store.queue import Claim, Queue
-from lookahead.store.record import Place
+from lookahead.store.record import Place, Record
 from lookahead.store.turns import Line
 
 log = logging.getLogger(__name__)
@@ -56,14 +54,6 @@ class _Owned:
         self.runner: Runner | None = None  # Of its latest attempt that got one.
         self.successor: Runner | None = None  # That on which a tryout has passed, until the next attempt is placed.
         self.task: asyncio.Task[None]
-        self.unguessing: Attempt | None = None  # Its attempt, while that has to leave its guesses unstarted.
-
-    def allow_guesses(self, is_allowed: bool) -> None:
-        if (unguessing := None if is_allowed else self.attempt) is not self.unguessing:
-            for attempt, change in (self.unguessing, -1), (unguessing, 1):
-                if attempt:
-                    attempt.session.proposals.pause(change)
-            self.unguessing = unguessing
 
 
 class Host:
@@ -135,7 +125,8 @@ class Host:
             by_team: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
             runs.sort(key=lambda owned: next(by_team[owned.claim.job.team]))
         for place, owned in enumerate(runs):
-            owned.allow_guesses(place < allowed)
+            if owned.attempt:
+                owned.attempt.allow_guesses(place < allowed)
 
     def finishing(self, run: str) -> bool:
         return run in self._finishing
@@ -343,13 +334,10 @@ class Host:
         """Whether to try again on this gateway."""
         run, epoch = owned.claim[:2]
         witness = Witness(self._admission.programs[owned.claim.job.program], owned.claim.crashes)
-        attempt = owned.attempt = Attempt(self._hub, owned.claim, partial(self._outcomes.wait, run), witness)
-        session, job = attempt.session, owned.claim.job
-        session.purse = Purse(self.tenancy.accounts.till(job.team), session, job.script)
-        session.await_alone = partial(self._outcomes.await_alone, run)
-        session.await_stream = partial(self._outcomes.await_stream, run, epoch)
-        attempt.try_out = partial(self._try_out, owned, attempt)
-        stops: list[asyncio.Future[Any]] = [session.ended, attempt.cut]
+        attempt = owned.attempt = Attempt(self._hub, owned.claim, self._outcomes, witness)
+        attempt.on_try_out(partial(self._try_out, owned, attempt))
+        scribe = attempt.scribe
+        stops: list[asyncio.Future[Any]] = [scribe.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))
         try:
             await asyncio.wait([*stops, starting], return_when=asyncio.FIRST_COMPLETED)
@@ -365,14 +353,13 @@ class Host:
         finally:
             starting.cancel()
             attempt.stop()
-            if not attempt.cut.done():
-                attempt.give_up_calls()
             self._finishing[run] += 1
             self._lingering += 1
             self._spawn(self._finish(run, attempt))
-        await session.flushed()
-        if session.ended.done():
-            if (ending := session.ended.result()) and not ending.park:
+        await scribe.flushed()
+        if scribe.ended.done():
+            if (ending := scribe.ended.result()) and not ending.park:
+                witness.program.has_finished |= ending.code == 0
                 self.counters["runs_errored" if ending.code else "runs_succeeded"] += 1
                 if self.on_exit:
                     self._spawn(self.on_exit(run))
@@ -382,7 +369,6 @@ class Host:
             await self._queue.fail(run, epoch, cut.reason)
             return False
         if cut in (_NO_ROOM, HANDED_OVER, OUT_OF_BUDGET) or self.draining:
-            await attempt.answered()
             await self._queue.release([(run, epoch)])
             return False
         crashes = owned.claim.crashes._replace(suspicions=witness.suspicions)
@@ -413,7 +399,8 @@ class Host:
                 if (keys := await self.keys_of(claim.job.team)) is None:
                     return "a key of its team was encrypted under another secret: store that again, and resume it"
                 attempt.env = with_keys(attempt.env, keys)
-            record = await attempt.session.open(fresh=claim.epoch == claim.base + 1 and not claim.job.is_retry)
+            is_fresh = claim.epoch == claim.base + 1 and not claim.job.is_retry
+            record = Record() if is_fresh else await attempt.read_record()
             attempt.witness.resume_from(record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
             if alive_on := await attempt.adopt(self._fleet, record, lost.silence if lost else 0.0):
@@ -421,7 +408,7 @@ class Host:
                 self._admission.started(owned, attempt.witness.quotas)
                 return None
             crashes = claim.crashes
-            if (progress := attempt.witness.steps.progress + len(record.output[1])) != crashes.progress:
+            if (progress := attempt.witness.progress + len(record.output[1])) != crashes.progress:
                 crashes = crashes._replace(strikes=0, progress=progress)
             owned.claim = claim._replace(crashes=crashes)
             if crashes.strikes >= MAX_STRIKES or crashes.total >= MAX_CRASHES:
@@ -429,6 +416,7 @@ class Host:
             if crashes.strikes > 1:
                 # Runs that died together come back apart, so one that kills its runner takes the others only once.
                 await asyncio.sleep(random.uniform(0.25, 0.5) * 2 ** (crashes.strikes - 1))
+            calls = () if is_fresh else await attempt.read_calls()
             # The runs of a lost runner would otherwise take all the places that are kept free for other teams.
             must_queue = owned.runner is not None and self.tenancy.must_queue(claim.job.team)
             runner = None if must_queue else await self._find_runner(owned)
@@ -436,26 +424,26 @@ class Host:
             self._unplaced -= 1
         if runner is None:
             attempt.stop(_NO_ROOM)
-        elif not attempt.cut.done():
+        elif not attempt.is_stopped:
             owned.runner = runner
             runner.note_warm(claim.job.program)
             self._admission.started(owned, attempt.witness.quotas)
             is_alone = all(born in record.gone or self._fleet.is_dead(place) for born, place in record.places.items())
-            attempt.start(runner, record, self._quotas, is_alone)
+            attempt.start(runner, record, calls, self._quotas, is_alone)
         return None
 
     async def _try_out(self, owned: _Owned, attempt: Attempt) -> bool | None:
         """Return whether a live run can be resumed on another runner, or None if none can tell just now."""
         run, job = owned.claim.run, owned.claim.job
-        await attempt.session.flushed()
-        record = await attempt.session.recorder.read(*Kind)
+        await attempt.scribe.flushed()
+        record, calls = await attempt.read_record(), await attempt.read_calls()
         avoid, cores = owned.runner.name if owned.runner else None, attempt.witness.program.cores
         runner = self._fleet.choose(avoid, cores, job.program, 0, job.team)
         if runner is None or run in runner.guests:
             return None
-        tryout = Tryout(runner, run, record)
+        tryout = Tryout(runner, run)
         runner.note_warm(job.program)
-        attempt.assign(runner, TRYOUT, record, self._quotas)
+        attempt.assign(runner, TRYOUT, record, calls, self._quotas)
         if verdict := await tryout.judge():
             log.info("run %s can move from %s to %s", run, avoid, runner.name)
             owned.successor = runner
@@ -470,9 +458,7 @@ class Host:
         claim, avoid = owned.claim, owned.runner.name if owned.runner else None
         cores = self._admission.programs[claim.job.program].cores
         resumed = claim.job.program * (claim.epoch > claim.base + 1)
-        for tries in range(round(LAST_SECONDS / 0.25)):
-            if tries * 0.25 >= ROOM_WAIT_SECONDS and not (owned.attempt and owned.attempt.has_calls):
-                break
+        for _ in range(round(ROOM_WAIT_SECONDS / 0.25)):
             terms = claim.crashes.suspicions, claim.job.team, self.tenancy.is_overtaking(claim.job.team)
             if runner := self._fleet.choose(avoid, cores, resumed, *terms):
                 return runner
@@ -481,15 +467,12 @@ class Host:
 
     async def _finish(self, run: str, attempt: Attempt) -> None:
         try:
-            try:
-                await attempt.answered()
-            finally:
-                _count_down(self._finishing, run)
-            if self._queued:
-                self._work.set()
-            await attempt.idle()
+            await attempt.scribe.flushed()
         finally:
+            _count_down(self._finishing, run)
             self._lingering -= 1
+        if self._queued:
+            self._work.set()
 
     async def _advance(self) -> None:
         waiting, self._advancing = self._advancing, []

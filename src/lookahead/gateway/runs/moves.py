@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import heapq
 import logging
 from collections.abc import Sequence
+from itertools import islice
 
 from lookahead.core.handover import Strays
 from lookahead.core.nodes import Revoke
@@ -77,7 +77,7 @@ class Moves:
         leaving: list[Attempt] = []
         while True:
             await asyncio.sleep(_SHED_SECONDS)
-            leaving = [attempt for attempt in leaving if not attempt.session.detached]
+            leaving = [attempt for attempt in leaving if not attempt.is_stopped]
             runs = len(self._host.owned)
             takers = [other.report for other in self._peers.takers() if not other.report.lag]
             if self._peers.lag.seconds:
@@ -88,7 +88,7 @@ class Moves:
             if (count := min(self._host.strain.excess(runs), room) - len(leaving)) > 0:
                 hosted = (owned.attempt for owned in self._host.owned.values())
                 staying = (each for each in hosted if each and each.is_placed and each not in leaving)
-                leaving += heapq.nsmallest(count, staying, key=lambda attempt: len(attempt.session.flights))
+                leaving += islice(staying, count)
                 self._host.strain.relieved()
                 state = "slow" if self._host.strain.is_slow else "full"
                 log.info("this gateway is %s, and hands %d runs to others", state, count)

@@ -29,6 +29,16 @@ def acts_in_background(entries: Iterable[bytes]) -> bool:
     return any(step.write and step.strand for step in steps)
 
 
+def first_act(entries: Iterable[bytes]) -> int | None:
+    """Return how many of these entries come before one that begins to act from the script's process, if any does."""
+    steps = Steps()
+    for count, entry in enumerate(entries):
+        steps.add([entry])
+        if steps.is_acting:
+            return count
+    return None
+
+
 def lacks_observation(entries: Sequence[bytes], answered: Container[str]) -> bool:
     """Tell whether a script may have taken an answer, and been cut off before its `Observed` was saved.
 
@@ -73,15 +83,6 @@ class Steps:
     def add(self, entries: Iterable[bytes]) -> None:
         for entry in entries:
             self._add(entry)
-
-    def add_until_it_acts(self, entries: Iterable[bytes]) -> int | None:
-        """How many come before the script begins to act from a point at which it was not, if it does."""
-        for count, entry in enumerate(entries):
-            was_acting = self.is_acting
-            self._add(entry)
-            if self.is_acting and not was_acting:
-                return count
-        return None
 
     def _add(self, data: bytes) -> None:
         kind = trail.kind_of(data)

@@ -1,7 +1,8 @@
 """Checks that a message has the types that its record declares.
 
-A team's script writes its own messages. One wrong type in them could stop what all runs share, such as a quota's
-turns or a write to the store. msgspec does not serve here, since it does not look into a record of the right class.
+A team's script writes its own messages, and a team may have its own runners. One wrong type could stop what all runs
+share, such as a quota's turns or a write to the store.
+msgspec does not serve here, since it does not look into a record of the right class.
 """
 
 from __future__ import annotations
