@@ -2,8 +2,8 @@
 
 import pytest
 
+from lookahead.core.forms import is_well_formed
 from lookahead.core.messages import Call, Exit, Guess, Need, Park, Plan, Request, Trail
-from lookahead.gateway.runs.forms import is_well_formed
 
 pytestmark = pytest.mark.quick
 

@@ -6,9 +6,9 @@ import pytest
 
 from lookahead import Client
 from lookahead.core.messages import Trail
-from lookahead.gateway.runs.steps import lacks_observation
 from lookahead.record import trail
 from lookahead.record.past import Past
+from lookahead.record.steps import lacks_observation
 from lookahead.store.base import Kind
 
 START, CLOCK = trail.Start(trail.VERSION, bytes(32), None, "/"), trail.Input(0, 0, "clock.time", 5.0)

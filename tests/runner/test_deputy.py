@@ -6,11 +6,10 @@ import socket
 import pytest
 from support.stand_in_gateway import StandInGateway
 
+from lookahead.calls.saving import Save
 from lookahead.core import wire
-from lookahead.core.handover import Restore, Sync
-from lookahead.core.messages import Call, Closed, Exit, Request
-from lookahead.core.nodes import Ended, Usage
-from lookahead.core.orders import Flying
+from lookahead.core.messages import Closed, Exit, Request
+from lookahead.core.nodes import Ended, Quit, Usage, Why
 from lookahead.runner import imports
 from lookahead.runner.environments import Environment
 from lookahead.transport import http1
@@ -27,10 +26,9 @@ SENDING = """
 @pytest.mark.parametrize(
     "message",
     [
-        Flying(0, "key", Call("tool", None, ""), REQUEST, 0.0, False, True, ()),  # It would get another run's answer.
+        Save(99, (), True),
         Usage(cores=1e9),
-        Restore((), False),
-        Sync(),
+        Quit(Why.EVICTED),
         Closed("a script may say this"),
     ],
     ids=lambda message: type(message).__name__,

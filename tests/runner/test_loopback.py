@@ -57,7 +57,7 @@ async def test_those_of_other_machines(hosts_file, host):
 def _uplink():
     sent = asyncio.Queue()
     assign = Assign("run", 1, JOB, {}, {}, (), (), local=False)
-    return Uplink(assign, lambda envelope: sent.put_nowait(envelope.message), lambda _: None), sent
+    return Uplink(assign, sent.put_nowait, lambda _: None), sent
 
 
 def _request(host):
@@ -67,8 +67,8 @@ def _request(host):
 @pytest.mark.parametrize(("host", "is_own"), [("here.test", True), ("there.test", False), ("unknown.test", False)])
 async def test_a_call_waits_for_dns_to_say_who_sends_it(host, is_own):
     uplink, sent = _uplink()
-    uplink.from_script(Need("effect.1.0", CALL, request := _request(host), effect=True))
-    uplink.from_script(overdue := Overdue("effect.1.0", 0))
+    uplink.from_agent(Need("effect.1.0", CALL, request := _request(host), effect=True))
+    uplink.from_agent(overdue := Overdue("effect.1.0", 0))
     need = await sent.get()
     assert (need.request, need.own) == ((None, request) if is_own else (request, None))
     assert await sent.get() == overdue
@@ -83,9 +83,9 @@ async def test_so_does_a_guess():
 
 async def test_a_call_that_the_script_has_given_up_meanwhile_is_not_sent():
     uplink, sent = _uplink()
-    uplink.from_script(Need("first", CALL, _request("there.test")))
-    uplink.from_script(Leave("first"))
-    uplink.from_script(Need("second", CALL, _request("there.test")))
+    uplink.from_agent(Need("first", CALL, _request("there.test")))
+    uplink.from_agent(Leave("first"))
+    uplink.from_agent(Need("second", CALL, _request("there.test")))
     assert await sent.get() == Leave("first")
     assert (await sent.get()).key == "second"
 
@@ -95,7 +95,7 @@ async def test_a_name_is_left_to_the_gateway_if_dns_does_not_answer(monkeypatch)
     over = threading.Event()
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_: over.wait() and [])
     uplink, sent = _uplink()
-    uplink.from_script(need := Need("key", CALL, _request("here.test")))
+    uplink.from_agent(need := Need("key", CALL, _request("here.test")))
     assert await sent.get() == need
     over.set()
 

@@ -13,8 +13,8 @@ from lookahead.core.nodes import LOST_SECONDS, Beat, Evict, Hello, Prepare
 from lookahead.core.presence import Acknowledgements
 from lookahead.gateway.members.fleet import CHECK_SECONDS, Fleet
 from lookahead.gateway.members.ownership import Depose, Watch
-from lookahead.gateway.runs.steps import Steps
 from lookahead.record import facts, trail
+from lookahead.record.steps import Steps
 from lookahead.runner.links import Redial
 from lookahead.store.members import Member, Report
 

@@ -1,4 +1,7 @@
-"""A real runner process, and a gateway whose every message the test decides."""
+"""A real runner process, and a gateway whose every message the test decides.
+
+It says that all is saved, and gives no call a slot. The runner also shows it what each script asks of its session.
+"""
 
 import asyncio
 import fcntl
@@ -12,11 +15,12 @@ import uuid
 from collections import defaultdict
 from functools import partial
 
+from lookahead.calls.saving import Save, Stored
 from lookahead.client.folder import pack
 from lookahead.core import channel
 from lookahead.core.handover import Gone
 from lookahead.core.job import Job
-from lookahead.core.messages import Exit, Output, Park, Trail, TrailKept
+from lookahead.core.messages import Exit, Output, Park, Trail
 from lookahead.core.nodes import (
     Alive,
     Assign,
@@ -28,10 +32,14 @@ from lookahead.core.nodes import (
     FilePiece,
     FilePieceKept,
     Hello,
+    LateRows,
     OutcomeKept,
     Revoke,
     Saved,
+    receipt_for,
 )
+from lookahead.store.base import Kind, Row
+from lookahead.store.record import Record
 
 SECRET = "a-secret-for-these-tests-only"
 _RUNNER = """
@@ -40,6 +48,12 @@ from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
 from lookahead.runner.pressure import Reading
 from lookahead.runner.setup import drop_variables, setup_from
+from lookahead.runner.stay import Stay
+def show(self, message, receive=Stay.receive):
+    if type(message).__name__ in ("Need", "Plan", "Put", "Asleep", "Closed"):
+        self._line.tell(message)
+    receive(self, message)
+Stay.receive = show
 Reading.is_crowded = False  # Other work on this machine must not switch looking ahead off.
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
 runner = Node(os.path.basename(sys.argv[2]), "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
@@ -51,6 +65,7 @@ main(setup_from(Config("", secret, (gateway, runner), {}), runner))
 class Attempt:
     def __init__(self, gateway, assign):
         self.gateway, self.assign, self.messages = gateway, assign, []
+        self.serve = None  # Takes whatever is not about saving.
 
     def of(self, *kinds):
         return [message for message in self.messages if type(message) in kinds]
@@ -166,10 +181,25 @@ class StandInGateway:
             self.channel.send(FilePieceKept(*message[:3]))
         elif type(message) is Gone:
             self.channel.send(OutcomeKept(message.run, "", message.born))
+        elif type(message) is LateRows and not any(row[0] == Kind.OUTCOME for row in message.rows):
+            self.channel.send(receipt_for(message))
         elif type(message) in (Envelope, Ended):
             attempt = self._attempts[message.run, message.epoch]
             attempt.messages.append(inner := getattr(message, "message", message))
-            if type(inner) is Trail:
-                attempt.send(TrailKept(inner.first + len(inner.entries)))
-            elif type(inner) in (Exit, Park):
-                self.channel.send(Revoke(message.run, message.epoch))
+            if type(inner) is Save:
+                attempt.messages += _contents(inner)
+                attempt.send(Stored(inner.number))
+                if inner.ending:
+                    self.channel.send(Revoke(message.run, message.epoch))
+            elif attempt.serve:
+                attempt.serve(inner)
+
+
+def _contents(save):
+    for row in (Row(*row) for row in save.rows):
+        if row.kind == Kind.TRAIL:
+            yield Trail(row.number, tuple(Record([row._replace(number=0)]).trail))
+        elif row.kind == Kind.OUTPUT:
+            yield Output(int(row.key), row.number, row.data)
+    if save.ending:
+        yield save.ending.park or Exit(save.ending.code, save.ending.notes)

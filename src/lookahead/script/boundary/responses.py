@@ -304,7 +304,7 @@ class Response:
     def _keep_the_time(self) -> None:
         """The request may hold a clock reading. Once its answer is taken, a resume has to read the same time.
 
-        Nobody waits for that note. If a crash loses it, the saved answer stands for it: see `gateway.runs.steps`.
+        Nobody waits for that note. If a crash loses it, the saved answer stands for it: see `record.steps`.
         """
         parts, key = self._parts, self._step.key
         was_awaited = key in parts.link.awaited or bool(self._direct)
