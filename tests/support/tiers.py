@@ -16,7 +16,7 @@ TIERS = {
     "processes": "may start scripts or servers on this machine",
     "clusters": "may start a cluster, or some of its nodes",
 }
-_OF_PROCESSES = """agent bench core dialects early frameworks install programs queueing quota replay report
+_OF_PROCESSES = """agent bench core dialects early frameworks install programs queueing quota relay replay report
     reproductions runner script session shadow sim suite transport""".split()
 _OF_CLUSTERS = "client cluster faults protocol web".split()
 FOLDERS = dict.fromkeys(_OF_PROCESSES, "processes") | dict.fromkeys(_OF_CLUSTERS, "clusters")
