@@ -107,46 +107,46 @@ class Spoiler:
     def lost_and_submitted_again(self):
         self.run.was_lost = True
 
-    def parked_by_a_gateway(self):
+    def parked_by_a_relay(self):
         self.parked_by_a_runner()
-        self.record.faults = [Fault("kill:gateway", ["gateway1"], ["gateway"], 0, 1, [self.effects[0].peer])]
+        self.record.faults = [Fault("kill:relay", ["relay1"], ["relay"], 0, 1, [self.effects[0].peer])]
 
-    def parked_at_its_gateways_death(self):
-        self.parked_by_a_gateway()
+    def parked_at_its_relays_death(self):
+        self.parked_by_a_relay()
         self.record.faults[0].ended = self.run.answers[0].ended = self.effects[1].end
 
-    def parked_at_another_gateways_death(self):
-        self.parked_at_its_gateways_death()
+    def parked_at_another_relays_death(self):
+        self.parked_at_its_relays_death()
         self.record.faults[0].addresses = ["elsewhere"]
 
     def parked_as_a_clock_jumped(self):
-        self.parked_at_its_gateways_death()
-        self.record.faults[0].name = "skew:gateway"
+        self.parked_at_its_relays_death()
+        self.record.faults[0].name = "skew:relay"
 
-    def asked_again_by_a_gateway_that_was_cut_off(self):
+    def asked_again_by_a_relay_that_was_cut_off(self):
         self.asked_again()
         last = self.effects[-1]
-        self.record.faults = [Fault("cut:gateway", ["gateway1"], ["gateway"], 0, last.end, [last.peer])]
+        self.record.faults = [Fault("cut:relay", ["relay1"], ["relay"], 0, last.end, [last.peer])]
 
     def asked_again_while_another_was_cut_off(self):
-        self.asked_again_by_a_gateway_that_was_cut_off()
+        self.asked_again_by_a_relay_that_was_cut_off()
         self.record.faults[0].addresses = ["elsewhere"]
 
-    def asked_again_by_a_gateway_that_was_killed(self):
-        self.asked_again_by_a_gateway_that_was_cut_off()
-        self.record.faults[0].name = "kill:gateway"
+    def asked_again_by_a_relay_that_was_killed(self):
+        self.asked_again_by_a_relay_that_was_cut_off()
+        self.record.faults[0].name = "kill:relay"
 
-    def parked_long_after_a_gateways_fault(self):
-        self.parked_by_a_gateway()
+    def parked_long_after_a_relays_fault(self):
+        self.parked_by_a_relay()
         self.record.faults[0].ended = self.effects[0].start - 1
         self.run.answers[0].ended = self.effects[-1].end
 
     def asked_again_at_a_later_fault(self):
         self.asked_again()
-        self.record.faults = [Fault("cut:gateway", ["gateway1"], ["gateway"], *[self.effects[-1].start] * 2)]
+        self.record.faults = [Fault("cut:relay", ["relay1"], ["relay"], *[self.effects[-1].start] * 2)]
 
     def other_half_line(self):
-        self.parked_by_a_gateway()
+        self.parked_by_a_relay()
         self.run.answers[0].stdout = self.answer.stdout.partition("\n")[0] + "\nhalf"
 
     def half_line_withdrawn(self):
@@ -154,7 +154,7 @@ class Spoiler:
         self.run.answers[0].stderr = "parked: this streamed answer was cut off by a crash"
 
     def parked_in_its_runners_stream(self):
-        self.parked_at_its_gateways_death()
+        self.parked_at_its_relays_death()
         self.record.faults[0].name, self.record.faults[0].roles = "kill:runner", ["runner"]
         self.run.answers[0].stderr = "parked: this streamed answer was cut off by a crash"
 
@@ -190,17 +190,17 @@ class Spoiler:
 
 
 BROKEN = {
-    None: "nothing parked_by_a_gateway half_printed_stream parked_at_its_gateways_death "
-    "asked_again_by_a_gateway_that_was_cut_off half_line_superseded",
+    None: "nothing parked_by_a_relay half_printed_stream parked_at_its_relays_death "
+    "asked_again_by_a_relay_that_was_cut_off half_line_superseded",
     "sequential": "repeated_output other_exit_code one_answer_for_two_votes stale_read",
     "effects": "repeated_effect lost_effect swapped_effects overlapping_effects",
     "saved": "changed_result asked_again lost_output other_half_line other_line_before_a_stream "
     "half_line_withdrawn asked_again_at_a_later_fault asked_again_while_another_was_cut_off "
-    "asked_again_by_a_gateway_that_was_killed superseded_with_no_cut_stream more_withdrawn_than_superseded "
+    "asked_again_by_a_relay_that_was_killed superseded_with_no_cut_stream more_withdrawn_than_superseded "
     "half_line_kept_after_the_end lost_and_submitted_again",
     "quota": "over_quota refusal",
-    "recovery": "never_ended parked_by_a_runner parked_long_after_a_gateways_fault "
-    "parked_at_another_gateways_death parked_as_a_clock_jumped parked_in_a_stream_at_another_runners_death "
+    "recovery": "never_ended parked_by_a_runner parked_long_after_a_relays_fault "
+    "parked_at_another_relays_death parked_as_a_clock_jumped parked_in_a_stream_at_another_runners_death "
     "parked_in_its_runners_stream parked_at_a_commit_as_another_runner_died "
     "parked_at_a_difference_under_unknown_faults",
 }

@@ -26,12 +26,12 @@ PROMISES = {
     "effects": "2. Side effects run in program order, once each",
     "saved": "3. A consumed result is never lost, changed or asked for again",
     "quota": "4. The server never sees more than its quota",
-    "recovery": "Every run ends, and parks only if its gateway was lost, or a runner during a commit",
+    "recovery": "Every run ends, and parks only if its relay was lost, or a runner during a commit",
 }
 EFFECTS = ("write_file", "notify")
 _LOSSLESS, _FATAL = ("drain:", "skew:"), ("kill:", "unplug:")
 STRAGGLING_SECONDS = 10.0
-"""How long after a fault a gateway that it hit may still send what it had queued."""
+"""How long after a fault a relay that it hit may still send what it had queued."""
 
 
 class Violation(NamedTuple):
@@ -156,13 +156,13 @@ def _parks(run: Run, runners: set[str], faults: list[Fault] | None) -> Iterator[
             if not (_CALL_CUT in answer.stderr or _STREAM_CUT in answer.stderr):
                 yield "recovery", f"it parked for something that no fault explains: {answer.stderr.strip()[-300:]}"
         elif not any(_explains(fault, run, runners, answer) for fault in _during(run, answer, faults)):
-            yield "recovery", f"it parked though its gateway was not lost: {answer.stderr.strip()[-300:]}"
+            yield "recovery", f"it parked though its relay was not lost: {answer.stderr.strip()[-300:]}"
 
 
 def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
-    """Only a lost gateway can leave a request's outcome unknown, and only a lost runner that of a commit.
+    """Only a lost relay can leave a request's outcome unknown, and only a lost runner that of a commit.
 
-    The server has to have heard from that very gateway at the run's last side effect or since, and the run must not
+    The server has to have heard from that very relay at the run's last side effect or since, and the run must not
     have gone on to make side effects after the fault.
     """
     effects = [call.start for call in _served_effects(run.served) if call.start < park.ended]
@@ -171,7 +171,7 @@ def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
     if "a commit" in park.stderr and not runners.isdisjoint(fault.nodes):
         return True
     latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
-    return "gateway" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
+    return "relay" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
 
 
 def _during(run: Run, answer: Answer, faults: list[Fault]) -> list[Fault]:
@@ -280,6 +280,6 @@ def _not_asked_again(calls: list[Received], served: list[Served], faults: list[F
 
 
 def _held_back(fault: Fault, request: Served, consumed: float) -> bool:
-    """Whether it came from a gateway that lived on, out of touch, from before the answer was consumed."""
-    is_away = "gateway" in fault.roles and not fault.name.startswith(_LOSSLESS + _FATAL) and fault.began < consumed
+    """Whether it came from a relay that lived on, out of touch, from before the answer was consumed."""
+    is_away = "relay" in fault.roles and not fault.name.startswith(_LOSSLESS + _FATAL) and fault.began < consumed
     return is_away and fault.hit_sender_of(request) and request.start <= fault.ended + STRAGGLING_SECONDS

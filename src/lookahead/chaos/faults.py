@@ -36,7 +36,7 @@ def kill(lab: Lab, nodes: Nodes) -> Iterator[None]:
 @contextmanager
 def drain(lab: Lab, nodes: Nodes) -> Iterator[None]:
     lab.signal(nodes, signal.SIGTERM)
-    wait_for(lambda: not any(lab.nodes()[name]["pid"] for name in nodes), "the gateway to hand over its runs")
+    wait_for(lambda: not any(lab.nodes()[name]["pid"] for name in nodes), "the node to hand over its work")
     yield
     lab.start(nodes)
 
@@ -95,6 +95,10 @@ def cut(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
 
 def unstore(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
     return lab.parted(nodes, [node for node in lab.named("store") if node not in nodes])
+
+
+def estrange(lab: Lab, nodes: Nodes) -> AbstractContextManager[None]:
+    return lab.parted(nodes, lab.named("runner"))
 
 
 @contextmanager
@@ -166,6 +170,8 @@ TARGETS: dict[str, Callable[[Lab, random.Random], list[str]]] = {
     "runners": lambda lab, rng: lab.named("runner"),
     "gateway": lambda lab, rng: rng.sample(lab.named("gateway"), 1),
     "gateways": lambda lab, rng: lab.named("gateway"),
+    "relay": lambda lab, rng: rng.sample(lab.named("relay"), 1),
+    "relays": lambda lab, rng: lab.named("relay"),
     "etcd": lambda lab, rng: rng.sample(lab.named("etcd"), 1),
     "two-etcd": lambda lab, rng: rng.sample(lab.named("etcd"), 2),
     "primary": lambda lab, rng: _replicas(lab, rng)[:1],
@@ -177,8 +183,8 @@ TARGETS: dict[str, Callable[[Lab, random.Random], list[str]]] = {
     "cluster": lambda lab, rng: list(lab.roles),
     "provider": lambda lab, rng: [],
 }
-_SINGLE = ("runner", "gateway", "etcd", "primary", "replica")
-_SEVERAL = ("runners", "gateways", "two-etcd", "two-replicas", "primary-and-replica")
+_SINGLE = ("runner", "gateway", "relay", "etcd", "primary", "replica")
+_SEVERAL = ("runners", "gateways", "relays", "two-etcd", "two-replicas", "primary-and-replica")
 _DISKS = ("etcd", "primary", "replica")
 
 
@@ -191,9 +197,9 @@ class Kind(NamedTuple):
 
 KINDS = {
     "kill": Kind(kill, _SINGLE + _SEVERAL, "SIGKILL to the node's process group, then a restart"),
-    "drain": Kind(drain, ("gateway",), "SIGTERM, which may park no run, then a restart", alone=True),
+    "drain": Kind(drain, ("gateway", "relay"), "SIGTERM, which may park no run, then a restart", alone=True),
     "preempt": Kind(preempt, ("runner",), "SIGTERM, and its machine loses power once it has left, or after 30 s"),
-    "slow": Kind(slow, ("runner", "gateway"), "its machine runs for a tenth of each second"),
+    "slow": Kind(slow, ("runner", "gateway", "relay"), "its machine runs for a tenth of each second"),
     "pause": Kind(pause, _SINGLE, "SIGSTOP to its process group, then SIGCONT"),
     "freeze": Kind(freeze, (*_SINGLE, *_SEVERAL, "zone"), "its whole machine stands still, then wakes"),
     "unplug": Kind(
@@ -205,9 +211,12 @@ KINDS = {
     "mute": Kind(mute, _SINGLE, "one way: what it sends to other nodes is lost"),
     "deafen": Kind(deafen, _SINGLE, "one way: what other nodes send to it is lost"),
     "unstore": Kind(unstore, ("gateway", "primary", "replica"), "cut off from the store's replicas alone"),
+    "estrange": Kind(estrange, ("relay",), "cut off from the runners alone"),
     "usurp": Kind(usurp, ("gateway",), "its runs are taken over, and it learns that after its next writes", alone=True),
     "fill": Kind(fill, (*_SINGLE, "store"), "its disk is full"),
-    "skew": Kind(skew, ("runner", "gateway", "primary", "replica"), "its clock jumps an hour ahead, then two back"),
+    "skew": Kind(
+        skew, ("runner", "gateway", "relay", "primary", "replica"), "its clock jumps an hour ahead, then two back"
+    ),
     "wipe": Kind(wipe, _DISKS, "it returns with an empty disk", alone=True),
     "rewind": Kind(rewind, _DISKS, "it returns with an old copy of its disk", alone=True),
     "amnesia": Kind(amnesia, ("store",), "two replicas die, and one returns first with an old copy", alone=True),

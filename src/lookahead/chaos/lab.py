@@ -40,7 +40,7 @@ class Lab(Operator):
         super().__init__(folder)
         folder.mkdir()
         prepare_router(folder)
-        counts = {"etcd": REPLICAS, "store": REPLICAS, "gateway": gateways, "runner": runners}
+        counts = {"etcd": REPLICAS, "store": REPLICAS, "gateway": gateways, "relay": gateways, "runner": runners}
         self.roles = {f"{role}{n}": role for role, count in counts.items() for n in range(1, count + 1)}
         self.machines = {name: Machine(name, number, folder) for number, name in enumerate(self.roles, 1)}
         hosts = {name: machine.address for name, machine in self.machines.items()}
