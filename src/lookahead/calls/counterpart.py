@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from lookahead.calls.claims import Claims
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line
 from lookahead.calls.saving import Scribe
@@ -13,7 +14,9 @@ class Counterpart:
         self.hub, self.line, self.run, self.epoch, self.owner = hub, line, run, epoch, owner
         self.scribe = Scribe(hub, line, run, epoch)
         self.detached = False
+        self.claims = Claims(hub, line, run, owner)
 
     def detach(self) -> None:
         """The script has ended, or has left for another gateway."""
         self.detached = True
+        self.claims.close()

@@ -23,13 +23,13 @@ def withheld_until(flight: Flight, needed_at: float) -> float:
     A guess is kept for as long as the server took to begin it, which a plain run would have waited too. Streams are
     kept for longer only while the run's guesses are seen to break in the middle.
     """
-    congestion, until = flight.gate.quota.congestion, 0.0
+    until = 0.0
     if flight.began_early:
         until = needed_at + min(needed_at - flight.started, max(flight.seconds_to_first_data, MOMENT))
-    if not congestion.footprint.has_guessed(flight.gate.now()):
+    if not flight.may_meet_guesses:
         return until
     if time.monotonic() - flight.session.stream_failed_at < _WARY_SECONDS:
-        return max(until, flight.started + min(2 * congestion.typical, _LONGEST))
+        return max(until, flight.started + min(2 * flight.facts.typical, _LONGEST))
     if not any(part.data for part in flight.held):  # A refusal may come as the first event.
         return max(until, flight.started + MOMENT)
     return until
@@ -69,7 +69,7 @@ def _has_evidence(flight: Flight) -> bool:
     is_sign = flight.verdict in (Verdict.REFUSED, Verdict.TIMED_OUT)
     if flight.verdict is Verdict.TIMED_OUT or (is_sign and not flight.is_under_quota):
         return True
-    is_lone = flight.verdict is Verdict.DOUBTFUL and flight.evidence.has_success(flight.crowd)
+    is_lone = flight.verdict is Verdict.DOUBTFUL and flight.facts.has_success
     return flight.fails_with_guesses(2 if is_lone else 1)
 
 
@@ -84,7 +84,7 @@ def _awaits_evidence(flight: Flight) -> bool:
     is_silent = flight.has_odd_ending and flight.session.ends_streams_well.get(flight.scope, True)
     if not (is_loud or is_silent) or not flight.is_stream or flight.status >= 400:
         return False
-    patience = MOMENT if flight.evidence.is_enough(flight.crowd) else _LONGEST
+    patience = MOMENT if flight.facts.has_enough else _LONGEST
     others = (it for it in flight.guesses_beside() if it.scope == flight.scope and 0 < it.started < flight.last_data_at)
     return time.time() < flight.last_data_at + patience and any(others)
 
@@ -113,7 +113,7 @@ def _awaits_usual_ending(flight: Flight) -> bool:
 
 def _is_suspect(flight: Flight) -> bool:
     """Whether to take an odd ending for a cut, if its run has no other stream to compare it with."""
-    return flight.began_early or bool(flight.server and flight.server.ends_streams_well)
+    return flight.began_early or flight.facts.ends_streams_well
 
 
 def _was_among_guesses(flight: Flight) -> bool:

@@ -19,6 +19,7 @@ _FEW_GUESSES = 4
 class Holder(Hashable, Protocol):
     run: str
     key: str
+    is_lookup: bool
 
     def admit(self, waited: float, behind_guess: bool) -> None: ...
     def preempt(self) -> None: ...

@@ -9,13 +9,11 @@ from __future__ import annotations
 
 import asyncio
 import math
-import time
 from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
 from lookahead.calls.gate import Gate, Holder
-from lookahead.calls.likeness import Likeness
 from lookahead.calls.queueing import Answer, Queueing
 from lookahead.quota.limit import Limit
 
@@ -37,6 +35,7 @@ class Stamp(NamedTuple):
 class Host:
     def __init__(self, name: str, may_send: Callable[[], bool]) -> None:
         self.name, self.gate = name, Gate(Limit(), may_send)
+        self._now = self.gate.now
         self.gates = {self.gate}  # With those of the quotas under which it has had guesses.
         self.users = 0
         self.ends_streams_well = False  # Some run has had a model's whole stream from it.
@@ -46,7 +45,6 @@ class Host:
         self._haunted_at = self._strained_at = -math.inf
         self._limit = math.inf
         self._tools: defaultdict[str, Queueing] = defaultdict(Queueing)
-        self.answers: defaultdict[str, Likeness] = defaultdict(Likeness)  # By tool.
         self._queue_room = math.inf  # Guesses that leave a place for a needed call.
         self._queued_at = -math.inf
         self._progress = asyncio.Event()
@@ -59,11 +57,11 @@ class Host:
         return self._queue_room < math.inf
 
     def is_forgettable(self) -> bool:
-        is_quiet = time.monotonic() - max(self._haunted_at, self._strained_at, self._queued_at) > _MEMORY
+        is_quiet = self._now() - max(self._haunted_at, self._strained_at, self._queued_at) > _MEMORY
         return not self.users and is_quiet and self.gate.quota.congestion.is_idle(self.gate.now())
 
     def sent(self, call: Holder, guess: bool) -> Stamp:
-        stamp = Stamp(time.monotonic(), self._answered, self._guesses_ended, len(self._guesses), self._ghosts)
+        stamp = Stamp(self._now(), self._answered, self._guesses_ended, len(self._guesses), self._ghosts)
         if guess:
             self._guesses[call] = False
         return stamp
@@ -77,11 +75,11 @@ class Host:
             return
         self._guesses_ended += 1
         if hung_up:
-            self._ghosts, self._haunted_at = self._ghosts + 1, time.monotonic()
+            self._ghosts, self._haunted_at = self._ghosts + 1, self._now()
         self._progress.set()
 
     def answered(self, stamp: Stamp, timeout: float | None) -> None:
-        now = time.monotonic()
+        now = self._now()
         self._answered += 1
         if stamp.at > self._haunted_at:
             self._ghosts = 0
@@ -90,7 +88,7 @@ class Host:
 
     def took(self, tool: str, stamp: Stamp, foreseen: bool, awaited: bool) -> None:
         """A call has been answered well. A limit for queueing is tried afresh after a while."""
-        now = time.monotonic()
+        now = self._now()
         harmed = awaited and (not foreseen or bool(stamp.ghosts or self._haunted_at > stamp.at))
         self._tools[tool].answered(Answer(now - stamp.at, stamp.guesses + stamp.ghosts, harmed))
         if not self.queues():
@@ -103,29 +101,28 @@ class Host:
             self._queue_room = room
             self._resize(self._limit)
 
-    def timed_out(self, stamp: Stamp) -> None:
-        """With guesses beside it. Half of what the server answered meanwhile would leave it well inside the timeout."""
-        self._cut((self._answered - stamp.answered) // 2)
-
-    def was_full(self, guesses: int) -> None:
-        """A call that was sent beside so many guesses has got a busy page."""
-        self._cut(guesses - 1)
+    def answered_since(self, stamp: Stamp) -> int:
+        return self._answered - stamp.answered
 
     def guesses(self) -> list[Holder]:
         return list(self._guesses)
 
-    def _cut(self, fits: int) -> None:
-        self._strained_at = time.monotonic()
+    def cut(self, fits: int) -> None:
+        """Limit its guesses, since a call has timed out or got a busy page beside more."""
+        self._strained_at = self._now()
         self._resize(max(1, min(self._limit, fits)))
 
     def was_crowded(self, stamp: Stamp, began_early: bool) -> bool:
         """Whether any other guess was in flight during a call."""
         return len(self._guesses) + self._guesses_ended - stamp.guesses_ended > began_early
 
-    def blame_ghosts(self) -> bool:
-        """Whether a timeout may be owed to guesses that were hung up on. Each time, half are taken to be gone."""
-        ghosts, self._ghosts = self._ghosts, self._ghosts // 2
-        return ghosts > 0 and time.monotonic() - self._haunted_at < _MEMORY
+    def has_ghosts(self) -> bool:
+        """Tell whether a timeout may be owed to guesses that were hung up on."""
+        return self._ghosts > 0 and self._now() - self._haunted_at < _MEMORY
+
+    def lay_ghosts(self) -> None:
+        """Take half of them to be gone, now that they have been blamed for a timeout."""
+        self._ghosts //= 2
 
     def pause(self, change: int) -> None:
         """Launch no guess while the sum of the changes is above 0."""

@@ -9,19 +9,19 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
-from lookahead.calls.couriers import Courier
 from lookahead.calls.hub import Hub
 from lookahead.calls.leftovers import Leftovers
+from lookahead.calls.outlets import Outlet
 from lookahead.calls.prefixes import Prompt
 from lookahead.calls.recorder import Recorder
 from lookahead.calls.safe_places import SafePlaces
+from lookahead.calls.slots import Slots
 from lookahead.calls.tariff import Order
 from lookahead.calls.waste import Waste
 from lookahead.core.messages import Call, Need, Part, Request
 from lookahead.dialects.size import Size
 from lookahead.quota.congestion import Scope
 from lookahead.quota.fairness import Owner
-from lookahead.quota.rates import Charge
 
 F = TypeVar("F")
 
@@ -52,13 +52,11 @@ class FlightOwner(Protocol[F]):
     order: Order | None
     scope: Scope
     prompt: Prompt
-    charge: Charge | None
 
     # How it has fared so far.
     waited: float
     track: tuple[int, ...]
     budget_wait: float
-    rate_seconds_before: float
     behind_guess: bool
     was_held_back: bool
 
@@ -81,7 +79,9 @@ class FlightOwner(Protocol[F]):
     async def connected(self) -> None: ...
     def arrived(self, flight: F, part: Part) -> None: ...
     def timed_out(self, flight: F, failure: Part) -> None: ...
-    def undelivered(self) -> None: ...
+    def held_off(self, flight: F, seconds: float) -> None: ...
+    def promoted(self, flight: F) -> None: ...
+    def undelivered(self, has_left: bool = True) -> None: ...
     def preempted(self) -> None: ...
     def called_off(self) -> None: ...
     def put_off(self) -> None: ...
@@ -105,13 +105,12 @@ class FlightSession(Protocol[F]):
     owner: Owner
     recorder: Recorder
     leftovers: Leftovers
-    courier: Courier | None
+    slots: Slots
+    outlet: Outlet
+    credit: float
     safe_places: SafePlaces
-    bound_origins: set[str]
     detached: bool
-    is_moving: bool
     asks_first: bool
-    answered: int
     flights: set[F]
     revoked: dict[str, F]
     ends_streams_well: dict[Scope, bool]
@@ -122,7 +121,6 @@ class FlightSession(Protocol[F]):
     @property
     def proposals(self) -> Pausable: ...
     def send(self, message: Any) -> None: ...
-    def ask_runner(self) -> int: ...
     def waste(self, quota: str | None) -> Waste: ...
     def landed(self, flight: F) -> None: ...
     def deferred_guess(self, scope: Scope) -> FlightOwner[F] | None: ...

@@ -1,6 +1,6 @@
 """Where a gateway's slots are in use, written down beforehand, so that its loss locks no more than is in flight.
 
-A *place* is a link to a runner that sends requests, or `OWN` for all other calls. The ledger in the store bounds the
+A *place* is a link to a runner, or `OWN` for calls that no runner knows of any more. The ledger in the store bounds the
 slots of each quota at each place, and a call that would pass the bound first has it raised. The other gateways close
 the ledger of one that they have given up on, and ask the runners what is still in flight. They free the rest.
 """
@@ -45,9 +45,6 @@ class Ledger:
         """Count a call that has its slot, and `start` it as soon as the store's ledger covers it."""
         self._used[entry] += 1
         self._peaks[entry] = max(self._peaks[entry], self._used[entry])
-        if self._bounds[own := (entry[0], OWN)] and not self._used[own]:  # Runners have taken over from this gateway.
-            del self._bounds[own], self._peaks[own]
-            self._stirred.set()
         if self._used[entry] <= self._bounds[entry]:
             start()
         else:
@@ -97,8 +94,8 @@ class Ledger:
 class Account(NamedTuple):
     """The most slots of one quota that a lost gateway's calls may hold."""
 
-    own: int = 0  # Calls that it sent itself, or left to scripts.
-    unheard: int = 0  # Those at runners that have not answered.
+    own: int = 0  # Calls that were hung up on, and that their servers may be working on.
+    unheard: int = 0  # Those at runners that have not answered, or have died. A relay may still have them.
     heard: int = 0  # Those that runners say are still in flight.
 
 
@@ -129,10 +126,8 @@ class Audit:
                 sums[quota]["own"] += bound
                 continue
             counted, age = self._couriers.recount(place) or (None, 0.0)
-            if counted is None or (counted.flying and age > longest_call):
+            if counted is None or counted.has_died or (counted.flying and age > longest_call):
                 sums[quota]["unheard"] += bound
-            elif counted.has_died:  # Its connections are closed, as a dead gateway's own are.
-                sums[quota]["own"] += bound
             else:
                 sums[quota]["heard"] += sum(each == quota for each in counted.flying.values())
         return {quota: Account(**counts) for quota, counts in sums.items()}

@@ -24,6 +24,7 @@ from lookahead.transport.framing import header
 
 _MOST_BYTES, _MOST_WORDS, _MOST_FIELDS = 32 << 10, 64, 32
 _NEIGHBOURS, _MOST_SURE, _MOST_FORMS = 64, 8, 256
+_MOST_TOOLS = 512
 _SEASONED = 16  # So many answers of many forms show what is usual.
 _QUICKER, _LEAST_SECONDS, _SMALLER = 3.0, 0.02, 4.0
 _AS_LARGE, _FEW_VALUES = 1.1, 2
@@ -102,6 +103,19 @@ class Trust(Enum):
     UNKNOWN = "there is too little to compare it with yet"
     DOUBTED = "it is unlike the others"
     REFUTED = "a request that got such an answer in a crowd has got another alone"
+
+
+class Answers:
+    """The `Likeness` of each of the hosts and tools that one process's runs have lately used."""
+
+    def __init__(self) -> None:
+        self._known: dict[tuple[str, str], Likeness] = {}
+
+    def of(self, host: str, tool: str) -> Likeness:
+        self._known[host, tool] = likeness = self._known.pop((host, tool), None) or Likeness()
+        if len(self._known) > _MOST_TOOLS:
+            del self._known[next(iter(self._known))]
+        return likeness
 
 
 class Likeness:

@@ -11,14 +11,13 @@ from collections.abc import Callable
 from itertools import count
 from typing import Protocol
 
-from lookahead.calls import couriers
+from lookahead.calls.bookings import Reached, Where
 from lookahead.calls.clearance import Clearance
 from lookahead.calls.delays import Delays
 from lookahead.calls.early_streams import awaits_other_endings, may_echo_later, spoils_stream, withheld_until
 from lookahead.calls.flight import Flight
 from lookahead.calls.interfaces import FlightSession, Pausable
 from lookahead.calls.prefixes import Prompt, prompt_of
-from lookahead.calls.purse import Purse
 from lookahead.calls.retries import Retries
 from lookahead.calls.scopes import scope_of
 from lookahead.calls.spacing import Spacing
@@ -31,7 +30,6 @@ from lookahead.core.identity import is_stored, may_go_stale
 from lookahead.core.messages import (
     LEAST_DELAY,
     REFUSED_FOR_GUESSES,
-    STAND_IN,
     Arrived,
     Call,
     Failure,
@@ -41,13 +39,9 @@ from lookahead.core.messages import (
     Request,
     hung_up,
 )
-from lookahead.core.nodes import GoAhead
-from lookahead.core.orders import Accepted, Flying
 from lookahead.dialects import asks_model, has_unseen_input, is_model_route, runs_model
 from lookahead.dialects.size import Size, size_of
 from lookahead.dialects.streaming import asks_for_stream
-from lookahead.quota.congestion import Phase
-from lookahead.quota.rates import Charge
 from lookahead.store.base import Kind
 from lookahead.store.record import Mark, Span, part_row
 from lookahead.transport.framing import header
@@ -69,24 +63,19 @@ class _Proposals(Pausable, Protocol):
 class CallSession(FlightSession[Flight], Protocol):
     """A session, as its occurrences see it."""
 
-    credit: float
     echoing: set[str]
     delays: Delays
     spacing: Spacing
     clearance: Clearance
     timeline: Timeline
-    purse: Purse | None
     on_queued: Callable[[bool], None] | None
     on_stream_cut: Callable[[], None]
 
     @property
     def proposals(self) -> _Proposals: ...
     def hold_back(self, call: Occurrence, is_held: bool) -> None: ...
-    def seat_to_await(self, quota: str | None) -> asyncio.Future[None] | None: ...
-    def take_seat_wait(self, quota: str | None) -> tuple[float, bool]: ...
     def forget(self, call: Occurrence) -> None: ...
     def leave_open(self, call: Occurrence) -> None: ...
-    def use(self, quota: str | None) -> None: ...
     def may_restart(self, key: str, began: Mark) -> bool: ...
     def recall_refuted(self) -> None: ...
     def park_failed(self, call: Occurrence, need: Need, reason: str) -> None: ...
@@ -100,7 +89,6 @@ class Occurrence:
         self.number = next(_numbers)  # A run's guesses are made in program order.
         self.effect = False
         self.odds = 1.0
-        self.charge: Charge | None = None  # What its latest try as a guess counts for under limits by the minute.
         self.needed_at: float | None = None
         self.sent = 0.0  # As in `Need`, for the first try.
         self.own: Request | None = None  # Likewise.
@@ -113,7 +101,6 @@ class Occurrence:
         self._weigh(request)
         self.waited, self.behind_guess = 0.0, False  # Before its present try.
         self.was_held_back, self.budget_wait = False, 0.0  # As in `Span`.
-        self.rate_seconds_before = math.inf  # Its gate's `rate_seconds` when the script reached it.
         self._parts: list[Part] = []
         self._saved = self._shown = 0  # Counts of parts.
         self._listening = True  # Whether the attempt wants its parts: not if it made them, or has not asked yet.
@@ -121,10 +108,8 @@ class Occurrence:
         self._never_left = False  # It is a side effect that failed before it was sent.
         self._was_undelivered = False
         self._began: Mark | None = None  # What the run had done when the script got the start of its answer.
-        self._go_ahead: asyncio.Future[None] | None = None
         self._retries, self._vetting = Retries(), Vetting()
         self.was_doubted = False  # An answer to it has been taken for a busy page.
-        self._awaits_funds = False  # It is in its present state because of its team's budget.
         self._wake: asyncio.TimerHandle | asyncio.Future[None] | None = None  # What it waits for, besides its flight.
         self._held_at = self._done_at = self._saving = self._ahead = 0.0
 
@@ -145,7 +130,7 @@ class Occurrence:
 
     def _choose_quota(self) -> str | None:
         """Quotas can change while a call waits, so each try asks as it lines up and again as it leaves."""
-        selectors = self.session.hub.selectors
+        selectors = self.session.slots.selectors
         if self.will_request and selectors.divides(self.call.quota):
             return None  # Only that request can tell.
         return selectors.choose(self.call.quota, self._head, self._model)
@@ -206,7 +191,7 @@ class Occurrence:
     @property
     def is_owed(self) -> bool:
         """The script may have the start of this read's answer, and only this gateway can get the rest."""
-        is_ours = self.flight and self.flight.by_node and not self.flight.at_runner
+        is_ours = self.flight and self.flight.by_node
         is_unsaved = self._saved and (self._saved < len(self._parts) or not self.done)
         return bool(is_ours and is_unsaved and not (self.effect or self.may_be_endless))
 
@@ -217,60 +202,34 @@ class Occurrence:
         for part in self._parts if self.is_owed and self.done and not self._parts[-1].failure else ():
             self.session.recorder.row(part_row(part, False)._replace(kind=Kind.LEFT))
 
-    def go_ahead(self) -> None:
-        if self._go_ahead and not self._go_ahead.done():
-            self._intent = None
-            self._go_ahead.set_result(None)
-
     def propose(self) -> None:
         """Have this guess launched when its run can afford it."""
         self._move(State.PROPOSED)
         self.session.proposals.add(self)
 
     def launch(self) -> None:
-        is_guess, hub, purse = self.needed_at is None, self.session.hub, self.session.purse
+        is_guess = self.needed_at is None
         self.quota = self._choose_quota()
         if self.key in self.session.revoked:  # The agent's `Leave` brings us back here.
             self._move(State.DEFERRED if is_guess else State.HELD)
         elif is_guess and (self.call.tool in self.session.echoing or self._might_stay_stored()):
             self._move(State.DEFERRED)
-        elif is_guess and (turn := hub.prefixes.follow(self.prompt)):
-            self._wait_for(turn)
-        elif not (is_guess or self.sent) and (seat := self.session.seat_to_await(self.quota)):
-            self._wait_for(seat)
         elif not is_guess and (seconds := self._hold()) > 0:
             self._wait_for(seconds)
-        elif purse and (funds := purse.turn_for(self)):
-            self._wait_for(funds)
-            self._awaits_funds = True
         else:
             self._move(State.GUESSING if is_guess else State.FETCHING)
-            self.session.use(self.quota)
             self.flight = Flight(self, self.session)
-            if purse:
-                purse.open(self, self.flight)
             if not is_guess and self.session.on_queued:
                 asyncio.get_running_loop().call_soon(self._say_if_queued, self.flight)
 
     def _might_stay_stored(self) -> bool:
         """A cancellable quota hangs up on a guess, and its answer's id, by which to delete it, is then never known."""
-        return is_stored(self.key) and self.session.hub.gate_for(self.quota, None)[0].quota.limit.cancellable
+        limit = self.session.slots.declared(self.quota)
+        return is_stored(self.key) and limit is not None and limit.cancellable
 
-    def take_over(self, flying: Flying, order: couriers.Order) -> None:
-        """Go on with a try that the script's runner began for an earlier gateway."""
-        if flying.is_needed:
-            self.needed_at = time.time() - flying.age * (not flying.began_early)
-        else:
-            self._move(State.PROPOSED)
-        self._move(State.FETCHING if flying.is_needed else State.GUESSING)
-        self.session.use(self.quota)
-        self.flight = Flight(self, self.session, order)
-        if self.session.purse:
-            self.session.purse.open(self, self.flight)
-        self.flight.take_over(flying)
-        if flying.seen:
-            self._shown = len(flying.seen)
-            self._accept(list(flying.seen))
+    def _where(self, request: Request | None) -> Where:
+        url = shape.url if (shape := request or self.own) else self.url
+        return self.session.slots.where(self.quota, url, request is not None, self.scope)
 
     def launch_now(self) -> None:
         """Send a deferred guess, whatever it was waiting for."""
@@ -293,25 +252,11 @@ class Occurrence:
         self.call, self.effect, self.needed_at = call, effect, time.time()
         if self.state is State.NEW or has_other_quota:
             self._weigh(request or self.own)
-        if self.key.startswith(STAND_IN):  # Its request only names its quota. The earlier gateway has counted it.
-            self.own, self.size, self.estimate, self.order, self.prompt = None, Size(0, 0, None), 0, None, Prompt()
-        gate, _ = session.hub.gate_for(self.quota, request)
-        self.rate_seconds_before = gate.rate_seconds()
-        if request and gate.quota.drains and asks_for_stream(request) is not False:
-            gate.quota.streams.setdefault(call.tool, True)
-        is_sent = self.done or bool(self.flight and self.flight.started)
-        gate.reached(self.charge if is_sent and not has_other_quota else None)
-        if self.state is State.NEW:
-            gate.quota.congestion.relied_on(session.run, gate.now(), 0.0 if effect else session.credit)
-        if effect:
-            gate.quota.congestion.will_act(gate.now(), self.scope)
-        self.waited, self.behind_guess = session.take_seat_wait(self.quota)
+        self._say_reached(request, is_charged=not has_other_quota)
         if self.done:
             self._move(State.ANSWERED)
             self._vetting.reached(request)
             session.waste(call.quota).claimed(self)
-            if self.flight:
-                self.flight.blame.used(self.flight, session.credit, is_in_flight=False)
             self._gain(self._ahead)
             session.hub.bulk.stir()
             if is_provisional or self._vetting.is_open:
@@ -325,15 +270,23 @@ class Occurrence:
         self.request = request
         if self.flight and self.flight.started:
             self._move(State.FETCHING)
-            self.flight.blame.used(self.flight, session.credit, is_in_flight=True)
             self._gain(self.needed_at - self.flight.started)
             self.flight.promote()
             self._take(self.flight)
         else:
             if self.flight and not self.flight.admitted:
-                self.was_held_back = gate.now() - self.flight.asked_at >= LEAST_DELAY
+                self.was_held_back = time.monotonic() - self.flight.asked_at >= LEAST_DELAY
             self.stop("dropped")
             self.launch()
+
+    def _say_reached(self, request: Request | None, is_charged: bool) -> None:
+        """Tell the gateway of the true demand, and of any guess that has met it."""
+        slots, flight = self.session.slots, self.flight
+        may_stream = request is not None and bool(slots.declared(self.quota)) and asks_for_stream(request) is not False
+        guess = flight.ticket.number if flight and flight.started else None
+        is_new, streams = self.state is State.NEW, self.call.tool * may_stream
+        where, credit = self._where(request), self.session.credit
+        slots.line.tell(Reached(where, credit, guess, not self.done, is_charged, is_new, self.effect, streams))
 
     def _gain(self, seconds: float) -> None:
         self.session.credit += seconds
@@ -353,7 +306,11 @@ class Occurrence:
         if self.done or not flight or flight.by_node or not flight.started:
             return
         self._listening = flight.began_early
-        flight.note(part)
+        flight.hear(part, functools.partial(self._take_put, flight))
+
+    def _take_put(self, flight: Flight, part: Part) -> None:
+        if flight is not self.flight:
+            return
         is_refusal = part.head is not None and is_turned_away(part)
         may_retry = part.head is not None and self._may_retry(part)
         is_own_read = is_refusal and self.url and flight.verdict in _OF_LOAD  # No node can send that again either.
@@ -449,32 +406,50 @@ class Occurrence:
         self.session.hold_back(self, False)
 
     def admitted(self, flight: Flight) -> None:
-        if self._intent is None and self.session.hub.gate_for(self._choose_quota(), self.request)[0] is not flight.gate:
+        slots, quota = self.session.slots, self._choose_quota()
+        has_other_quota = slots.declared(quota) != flight.declared or (flight.declared and quota != flight.where.quota)
+        if self._intent is None and has_other_quota:
             self.stop("dropped")
             self._go_on()
-        elif seconds := self.session.clearance.keeps_back(flight):
-            self.stop("dropped")
-            self._wait_for(seconds)
+        elif seconds := self._clear(flight):
+            self.held_off(flight, seconds)
         elif not self.effect or self._intent:
-            if not (flight.by_node and self.session.asks_first):
+            if not flight.relay:
                 self._intent = None
             flight.send()
         else:
             self._intent = False
             self.session.recorder.intent(self.key, self._intent_saved)
 
+    def _clear(self, flight: Flight) -> float:
+        """Return for how long a try that has its slot has to wait, to keep side effects and early lookups apart."""
+        session = self.session
+        if not self.effect or flight.where.quota or self._intent:
+            return session.clearance.keeps_back(flight)
+        session.clearance.hear(flight)
+        return session.clearance.hold(flight.where.host, session.flights, session.credit)
+
+    def held_off(self, flight: Flight, seconds: float) -> None:
+        """This try has not left, and the next may not for so many seconds."""
+        self.waited, self.behind_guess, self.budget_wait = flight.waited, flight.behind_guess, flight.budget_wait
+        if self.effect:
+            self.session.spacing.hold(self, flight.where.gate, seconds)
+        self.stop("dropped")
+        self._wait_for(seconds)
+
+    def promoted(self, flight: Flight) -> None:
+        """The gateway has heard that the script has reached this guess."""
+        self._take(flight)
+
     async def connected(self) -> None:
-        """Returns once the request may be written."""
-        if self.is_unsent:
-            self._go_ahead = asyncio.get_running_loop().create_future()
-            self.session.send(GoAhead(self.key))
-            await self._go_ahead
+        """Its relay is about to be told to write the request."""
+        self._intent = None
 
     def _intent_saved(self) -> None:
         if self._intent is None or not self.flight:
             return
         self._intent = True
-        if self.session.hub.may_send():
+        if self.flight.is_granted:
             self.admitted(self.flight)
         else:  # The slot may be another gateway's by now.
             self.stop("dropped")
@@ -495,8 +470,12 @@ class Occurrence:
             else:
                 self.launch()
 
-    def undelivered(self) -> None:
-        """The runner could not send this try, or can no longer pass its answer on."""
+    def undelivered(self, has_left: bool = True) -> None:
+        """This try could not be sent, or no more of its answer can be had."""
+        if self.effect and has_left and not self.is_unsent:
+            self.abort()
+            self.session.leave_open(self)
+            return
         self.stop("failed")
         if self._parts or not self._listening:
             self.give_up()
@@ -514,16 +493,11 @@ class Occurrence:
         self._move(State.DEFERRED)
 
     def arrived(self, flight: Flight, part: Part) -> None:
-        if part.head and flight.is_success and flight.gate.quota.drains and self.request:
-            has_no_end = not (part.last or header(part.head.headers, "content-length"))
-            flight.gate.quota.streams[self.call.tool] = has_no_end and asks_for_stream(self.request) is not False
         discard, is_blamed = self._must_discard(flight), self._fails_for_guesses(flight)
         if part.last:
             flight.land(part)
         if discard:
             self._try_again(flight)
-        elif part.failure and part.failure.kind != "too_large" and self._leave_open(flight):
-            return
         elif is_blamed:
             self._blame_guesses(part)
         else:
@@ -534,7 +508,7 @@ class Occurrence:
         """The script's own timeout has passed, and the server has not let go."""
         if self._must_discard(flight):
             self._try_again(flight)
-        elif not self._leave_open(flight):
+        else:
             is_blamed = self._fails_for_guesses(flight)
             if self.is_unsent:
                 failure = failure._replace(failure=Failure("connect_timeout", "timed out"))
@@ -560,26 +534,17 @@ class Occurrence:
         else:
             self.session.leave_open(self)
 
-    def _leave_open(self, flight: Flight) -> bool:
-        """A side effect may have been done, so a failure that may be the gateway's own is not its outcome."""
-        if is_in_doubt := self.effect and flight.may_be_ours and not self.is_unsent:
-            self.abort()
-            self.session.leave_open(self)
-        return is_in_doubt
-
     # States, and waiting between tries.
 
     def _move(self, state: State) -> None:
         if state not in MOVES[self.state]:  # The tests make this fatal. Here it must not stop the gateway's other runs.
             self.session.hub.counters["illegal_moves"] += 1
             _log.error("call %s of run %r went from %s to %s", self.key, self.session.run, self.state.name, state.name)
-        if self.state is State.HELD and self._awaits_funds:
-            self.budget_wait += time.monotonic() - self._held_at
-        elif self.state is State.HELD:
+        if self.state is State.HELD:
             seconds = time.monotonic() - self._held_at
             self.waited, self.behind_guess = self.waited + seconds, True
             self.session.credit -= seconds
-        self.state, self._held_at, self._awaits_funds = state, time.monotonic(), False
+        self.state, self._held_at = state, time.monotonic()
         if state is not State.FETCHING or (self.flight and self.flight.admitted):
             self.session.hold_back(self, state is State.HELD)
 
@@ -588,21 +553,16 @@ class Occurrence:
             self.session.hold_back(self, not flight.admitted)
 
     def _hold(self) -> float:
-        """For how long a needed call waits for its provider. One that we cannot send again waits until it is sure."""
+        """Return for how long a needed call waits for its own run's sake. Its gateway may hold it off too."""
         if self.sent:
             return 0.0
-        gate, _ = self.session.hub.gate_for(self.quota, self.request)
-        credit = math.inf if self.effect or self.request is None else self.session.credit
-        congestion, pause = gate.quota.congestion, 0.0
-        if congestion.phase is not Phase.CALM:
-            pause = congestion.hold(gate.now(), credit, self.scope, self.session.run)
-        seconds = max(self._retries.hold(self.needed_at or 0.0), pause)
+        session, seconds = self.session, self._retries.hold(self.needed_at or 0.0)
         if not self.effect:
             return seconds
-        url = self.request.url if self.request else self.url
-        if seconds <= 0 and url and self.quota not in self.session.hub.gates:
-            seconds = self.session.clearance.hold(self.session.hub.host(url), self.session.flights, self.session.credit)
-        return self.session.spacing.hold(self, gate, seconds)
+        where = self._where(self.request)
+        if seconds <= 0 and not where.quota:
+            seconds = session.clearance.hold(where.host, session.flights, session.credit)
+        return session.spacing.hold(self, where.gate, seconds)
 
     def _wait_for(self, what: float | asyncio.Future[None]) -> None:
         """Go on after so many seconds, or when this is done."""
@@ -655,7 +615,7 @@ class Occurrence:
     def _take(self, flight: Flight) -> None:
         """Accept the parts that have come, unless this may yet turn out to be a failed guess."""
         held = flight.held
-        if not held:
+        if not held or flight.is_unsettled:
             return
         if not held[-1].last and not self._parts and flight.began_early:
             head = held[0].head
@@ -680,7 +640,7 @@ class Occurrence:
                 self._spoil(Part(self.key, held[0].number, b"", True, None, Failure("ours", fault)))
                 return
             if awaits_other_endings(flight):
-                self._wake = asyncio.get_running_loop().call_later(_LOOK_SECONDS, self._take, flight)
+                self._wake = asyncio.get_running_loop().call_later(_LOOK_SECONDS, self._look_again, flight)
                 return
         is_withheld = not (held[-1].last or self._parts or self.effect) and flight.by_node and self.estimate
         if is_withheld and (left := withheld_until(flight, self.needed_at or 0.0) - time.time()) > 0:
@@ -691,6 +651,11 @@ class Occurrence:
             flight.withheld_to = time.time()
         flight.held = []
         self._accept(held)
+
+    def _look_again(self, flight: Flight) -> None:
+        """Judge a stream's failure afresh, by how the streams beside it have ended meanwhile."""
+        self._wake = wake = self.session.hub.watch(asyncio.create_task(flight.consult()))
+        wake.add_done_callback(lambda _: self._take(flight) if self._wake is wake else None)
 
     def _spoil(self, failure: Part) -> None:
         """End a stream that guesses may have harmed. The run parks at that, unless it can ask again."""
@@ -760,12 +725,11 @@ class Occurrence:
             self._save(parts)
 
     def _save(self, parts: list[Part]) -> None:
-        is_early, order = self.needed_at is None, self.flight and self.flight.at_runner
-        may_gather = is_early or bool(order and order.may_gather and self._saved and not self.done)
+        is_early = self.needed_at is None
         for part in parts:
             then = functools.partial(self._kept, part.number + 1, is_early) if part is parts[-1] else None
             span = self._span_to_keep() if part.last else None
-            self.session.recorder.part(part, self.effect, self.done, then, span, awaited=not may_gather)
+            self.session.recorder.part(part, self.effect, self.done, then, span, awaited=not is_early)
 
     def _span_to_keep(self) -> Span | None:
         """Return what the timeline is to say of this call, should its gateway be lost before it can say more."""
@@ -777,10 +741,7 @@ class Occurrence:
     def _show(self, saved: int = 0) -> None:
         if self._listening:
             for part in self._parts[self._shown :]:
-                if self.flight and self.flight.moves_with_script and (part.data or part.head):
-                    self.session.send(Accepted(self.key, part.number, part.last, self._ahead))
-                else:
-                    self.session.send(Arrived(part, self._ahead))
+                self.session.send(Arrived(part, self._ahead))
             self._shown = len(self._parts)
             if saved:
                 self.session.send(Kept(self.key, saved - 1))

@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import asyncio
 import time
+import zlib
 from collections import OrderedDict
 from collections.abc import Hashable
 from typing import NamedTuple
 
+from lookahead.calls.scopes import host_of
 from lookahead.core.messages import Request
 from lookahead.dialects.caching import SHORTEST_PREFIX, asks_for_cache, prefixes_in
 from lookahead.quota.congestion import Scope
@@ -26,7 +28,8 @@ class Prompt(NamedTuple):
 
 def prompt_of(request: Request, scope: Scope) -> Prompt:
     """Describe a model's request. A provider keeps one cache for each key and model, as `scope` names them."""
-    prefixes = prefixes_in(request.body, hash((*request.url.split("/")[2:3], scope.key)))
+    cache = zlib.crc32(f"{host_of(request.url)} {scope.key}".encode(errors="replace"))
+    prefixes = prefixes_in(request.body, cache)
     return Prompt(prefixes, bool(prefixes) and (request.url.startswith("https:") or asks_for_cache(request.body)))
 
 
@@ -57,6 +60,9 @@ class Prefixes:
             elif prefix not in self._followers:
                 self._followers[prefix] = []
                 self._led.setdefault(call, []).append(prefix)
+
+    def leads(self, call: Hashable) -> bool:
+        return call in self._led
 
     def follow(self, prompt: Prompt) -> asyncio.Future[None] | None:
         """Return what a guess should wait for, if anything."""

@@ -24,6 +24,10 @@ def scope_of(request: Request | None, model: str) -> Scope:
     return Scope(_short_hash(f"{key} {model}"), _short_hash("" if model else route))
 
 
+def host_of(url: str) -> str:
+    return url.partition("://")[2].partition("/")[0].partition("?")[0].rpartition("@")[2].lower()
+
+
 class Selectors:
     """The quotas that name a model or a key."""
 

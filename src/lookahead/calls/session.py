@@ -9,20 +9,21 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any
 
+from lookahead.calls.bookings import Sleep
 from lookahead.calls.clearance import Clearance
 from lookahead.calls.counterpart import Counterpart
-from lookahead.calls.couriers import Courier
 from lookahead.calls.delays import Delays
 from lookahead.calls.flight import Flight
 from lookahead.calls.hub import Hub
 from lookahead.calls.leftovers import Leftovers
 from lookahead.calls.line import Line, joined_lines
 from lookahead.calls.occurrence import Occurrence
+from lookahead.calls.outlets import Direct, Outlet
 from lookahead.calls.proposals import Proposals
-from lookahead.calls.purse import Purse
 from lookahead.calls.recorder import Recorder
 from lookahead.calls.safe_places import SafePlaces
 from lookahead.calls.saving import InTouch
+from lookahead.calls.slots import Slots
 from lookahead.calls.spacing import Spacing
 from lookahead.calls.states import State
 from lookahead.calls.timeline import Timeline
@@ -33,7 +34,6 @@ from lookahead.core.limits import PASSED
 from lookahead.core.messages import (
     ALONE,
     CALM,
-    STAND_IN,
     Arrived,
     Asleep,
     Closed,
@@ -58,7 +58,6 @@ from lookahead.core.messages import (
     Trail,
     TrailKept,
 )
-from lookahead.core.nodes import GoAhead
 from lookahead.dialects import asks_model
 from lookahead.quota.congestion import Scope
 from lookahead.quota.fairness import ANYONE, Owner
@@ -70,11 +69,6 @@ Orphan = Callable[[str, int], Awaitable[bool | None]]
 
 _INTERRUPT_SECONDS = 0.25  # If Ctrl-C ends the script this soon after a hang-up, the call is left open for a resume.
 _INTERRUPTED = -2
-_SEAT_SECONDS = 0.1  # A seat that comes sooner was only a message away.
-_SEAT_PATIENCE = 0.25  # One that comes later waits for a guess to end, and the run starts without it.
-_NEWCOMER_PATIENCE = 5.0  # For so long, a new run's calls then leave the seats of live scripts alone.
-_FEW_QUOTAS = 3  # Among more, a new run has a seat only in those that its program tends to use.
-_STILL_HERE = "here:"
 _UNKNOWN = "this side effect was started, and the run was cut off before its outcome was saved"
 _RIVAL = "this step was cut short, and a node that is silent may still be carrying it out, so it is not repeated"
 _CUT = "this streamed answer was cut off by a crash, after the script had printed or acted on its start"
@@ -98,10 +92,6 @@ def _park_on(need: Need, reason: str) -> Park:
 
 def _sendable(request: Request | None) -> Request | None:
     return request if request and request.portable else None
-
-
-async def _await_briefly(seated: asyncio.Future[None]) -> None:
-    await asyncio.wait([seated], timeout=_NEWCOMER_PATIENCE)
 
 
 class Session:
@@ -129,7 +119,10 @@ class Session:
         if line is None:
             line, far = joined_lines(epoch)
             self.counterpart = Counterpart(hub, far, run, epoch, owner)
-        self.line = line
+        self.line, self.slots = line, Slots(line, run, hub.holdings)
+        if self.counterpart:
+            self.slots.obey(hub.terms)
+        self.outlet: Outlet = Direct(hub.upstream, self.attempt)
         self.recorder = Recorder(line, epoch, self._fenced)
         self.timeline = Timeline(self.recorder, self.recorder.count)
         self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
@@ -137,10 +130,7 @@ class Session:
         self.detached = False
         self.has_concluded = False  # The script has exited or parked.
         self.has_finished = False  # It has run to its end.
-        self.is_moving = False  # Its script lives on, for another gateway to take over.
-        self.courier: Courier | None = None  # The link to its runner, if that sends requests.
         self.safe_places = SafePlaces()
-        self.bound_origins: set[str] = set()  # The servers to which it has sent a side effect or a sign-in.
         self.on_stream_cut: Callable[[], None] = lambda: None  # The rest of an answer that has begun cannot be had.
         self.on_guess: Callable[[str], None] = lambda host: None  # A guess is about to leave for this host.
         self.proposals = Proposals(max_waste, hub.history, owner.program)
@@ -148,18 +138,12 @@ class Session:
         self.on_queued: Callable[[bool], None] | None = None  # Told when needed calls begin and cease to be held back.
         self.await_alone: Callable[[], Awaitable[bool]] | None = None  # Whether the run's earlier scripts have ended.
         self.await_stream: Callable[[str], Awaitable[list[Part]]] | None = None  # As an earlier gateway has read it.
-        self.purse: Purse | None = None  # On a cluster, it counts usage and holds calls to the team's budget.
         self._held_back: set[Occurrence] = set()
-        self._seat_waits: dict[str | None, tuple[float, bool]] = {}  # By quota, until a call's span has counted it.
-        self._seating: dict[str | None, asyncio.Task[None]] = {}
-        self._unjoined: set[str] = set()  # Quotas in which it takes a seat only with its first call.
-        self._used_quotas: set[str] = set()
         self.spacing, self.clearance = Spacing(), Clearance()
         self.flights: set[Flight] = set()
         self.revoked: dict[str, Flight] = {}  # Guesses that the agent has been told to stop.
         self._send, self._orphan = send, orphan
         self.asks_first = orphan is not None
-        self._asked = self.answered = 0  # The last question of `ask_runner`, and the last that has been answered.
         self._calls: dict[str, Occurrence] = {}
         self.delays = Delays(self._calls)
         self.echoing: set[str] = set()  # Tools whose server repeats tracing ids, so that a guess is of no use.
@@ -192,9 +176,7 @@ class Session:
         assert self.counterpart
         record = Record() if fresh else Record(await self.counterpart.scribe.read(*Kind))
         self.resume_from(record)
-        if not self.detached:
-            is_new = not (record.trail or record.parts)
-            await asyncio.gather(*(self._take_seat(quota, is_new) for quota in self._likely_quotas()))
+        await self.counterpart.claims.take_seats(is_new=not (record.trail or record.parts))
         return record
 
     def resume_from(self, record: Record) -> None:
@@ -202,23 +184,6 @@ class Session:
         self._recall_waste(self.timeline.resume_from(record))
         self._resumed_at = self.recorder.mark
         self._record.parts, self._record.intents, self._record.marks = dict(record.parts), record.intents, record.marks
-
-    def _likely_quotas(self) -> list[str]:
-        gates, program = self.hub.gates, self.owner.program
-        if len(gates) > _FEW_QUOTAS:
-            self._unjoined = {name for name, gate in gates.items() if not gate.quota.patrons.expects(program)}
-        for gate in gates.values():
-            gate.quota.patrons.opened(program)
-        return [name for name in gates if name not in self._unjoined]
-
-    def use(self, quota: str | None) -> None:
-        """Note that a call is about to line up under this quota, and take a seat in it if the run has none."""
-        if quota is None or quota in self._used_quotas or quota not in self.hub.gates or self.detached:
-            return
-        self._used_quotas.add(quota)
-        self.hub.gates[quota].quota.patrons.came(self.owner.program)
-        if quota in self._unjoined:
-            self.hub.gates[quota].join(self.run, self.owner)
 
     def _recall_waste(self, spans: Sequence[Span]) -> None:
         """The limits on waste hold for a run, over all its attempts."""
@@ -232,34 +197,10 @@ class Session:
             elif span.key not in used:  # Its result is saved, and this attempt may yet claim it.
                 waste.finished(span.key, cost, needed=False)
 
-    async def _take_seat(self, quota: str, is_new: bool) -> None:
-        gate = self.hub.gates[quota]
-        began, behind_guess = gate.now(), gate.has_guesses_out()
-        await asyncio.wait([seated := gate.join(self.run, self.owner)], timeout=_SEAT_PATIENCE)
-        if is_new and not seated.done():
-            self._seating[quota] = self.hub.watch(asyncio.create_task(_await_briefly(seated)))
-        if (seconds := gate.now() - began) > _SEAT_SECONDS:
-            self._seat_waits[quota] = seconds, behind_guess
-            self.hub.counters["runs_waited_for_seat"] += 1
-
     def receive(self, message: Any) -> None:
         handler = _HANDLERS.get(type(message))
         if handler and not self.detached:
             handler(self, message)
-
-    def mute(self, muted: bool) -> None:
-        """Drop the guesses of a runner that has gone silent, or bring them back."""
-        if muted == self.proposals.muted or self.detached:
-            return
-        self.proposals.muted = muted
-        for call in list(self._calls.values()) if muted else ():
-            if call.needed_at is None and not call.done and call.flight:
-                if call.flight.by_node:
-                    call.stop("dropped")
-                    call.propose()
-                else:
-                    call.preempted()
-        self.proposals.launch_soon()
 
     def detach(self) -> None:
         """The script is gone. Needed calls and side effects that the gateway has sent are finished and saved."""
@@ -276,8 +217,6 @@ class Session:
             flight.hang_up()
         for task in (*self._lookups, *self._calming.values()):
             task.cancel()
-        for gate in self.hub.gates.values():
-            gate.leave(self.run)
         self._record = Record()
         self.recorder.save_spans()
         self.hub.watch(asyncio.create_task(self._linger()))
@@ -303,8 +242,7 @@ class Session:
     @property
     def is_in_touch(self) -> bool:
         """Whether the script is waiting for nothing but its own calls."""
-        is_unfunded = self.purse is not None and self.purse.is_waiting
-        return not (self._lookups or self.recorder.is_behind or is_unfunded)
+        return not (self._lookups or self.recorder.is_behind or self.slots.awaits_funds)
 
     async def flushed(self) -> None:
         """Wait until everything received so far is saved."""
@@ -322,7 +260,7 @@ class Session:
 
     async def _linger(self) -> None:
         await self.idle()
-        self.hub.upstream.release(self.attempt)
+        self.outlet.close()
         if self.hub.sessions.get(self.run) is self:
             del self.hub.sessions[self.run]
 
@@ -385,7 +323,7 @@ class Session:
             self._ask_around(self._grant_once_alone(need))
         elif key in self._record.parts:
             self._restart_stream(need)
-        elif self._maybe_cut and not (need.sent or key.startswith(STAND_IN)):
+        elif self._maybe_cut and not need.sent:
             self._behind_cut[key] = need
         else:
             self._start(need)
@@ -410,12 +348,10 @@ class Session:
     async def _say_if_calm(self, key: str, calls: str) -> None:
         seconds = int(key.removeprefix(CALM).partition(".")[0]) / 1000
         while True:
-            if self.purse and self.purse.is_empty:
-                await asyncio.sleep(0.25)
-                continue
             in_touch_for = await self.line.ask(InTouch())
             if in_touch_for is not None and self.is_in_touch:
-                owed = seconds - min(in_touch_for, time.monotonic() - max(self.held_up_at, self.recorder.stalled_at))
+                held_up_at = max(self.held_up_at, self.slots.held_up_at, self.recorder.stalled_at)
+                owed = seconds - min(in_touch_for, time.monotonic() - held_up_at)
                 if owed <= 0 and not calls:
                     return self.send(Granted(key))
                 return self._answer(key, max(owed, 0.01) if owed > 0 else 0.0, calls)
@@ -558,12 +494,6 @@ class Session:
                 self._spent.add(part.key)
             self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
 
-    def _on_go_ahead(self, word: GoAhead) -> None:
-        if word.key.startswith(_STILL_HERE):
-            self.answered = int(word.key.removeprefix(_STILL_HERE))
-        elif call := self._calls.get(word.key):
-            call.go_ahead()
-
     def _on_heard(self, heard: Heard) -> None:
         if (call := self._calls.get(heard.part.key)) and call.flight and call.flight.sent:
             call.flight.receive(heard.part)
@@ -577,18 +507,17 @@ class Session:
             call.flight.hear_overdue(overdue.number, overdue.is_shortened)
 
     def _on_closed(self, closed: Closed) -> None:
-        self.hub.upstream.release(self.attempt, closed.client)
+        self.outlet.close_client(closed.client)
 
     def _on_pull(self, pull: Pull) -> None:
         async def answer() -> None:
-            if part := await self.hub.upstream.pull(self.attempt, pull):
+            if part := await self.outlet.pull(pull):
                 self.send(part)
 
         self.hub.watch(asyncio.create_task(answer()))
 
     def _on_asleep(self, asleep: Asleep) -> None:
-        for gate in self.hub.gates.values():
-            gate.sleep(self.run, asleep.seconds, self.hub.longest_call)
+        self.line.tell(Sleep(asleep.seconds))
 
     def _on_made(self, made: Made) -> None:
         if made.key:
@@ -692,16 +621,8 @@ class Session:
     # For this session's calls and flights.
 
     def send(self, message: Any) -> None:
-        if type(message) is GoAhead:
-            asyncio.get_running_loop().call_soon(self.receive, message)
-        elif not self.detached:
+        if not self.detached:
             self._send(message)
-
-    def ask_runner(self) -> int:
-        """Ask whether the script is still this attempt's. If so, `answered` reaches the number that this returns."""
-        self._asked += 1
-        self.send(GoAhead(f"{_STILL_HERE}{self._asked}"))
-        return self._asked
 
     def waste(self, quota: str | None) -> Waste:
         return self.proposals.waste(quota)
@@ -712,18 +633,8 @@ class Session:
         if self.on_queued and was_queued != bool(self._held_back) and not self.detached:
             self.on_queued(not was_queued)
 
-    def seat_to_await(self, quota: str | None) -> asyncio.Future[None] | None:
-        seating = self._seating.get(quota)
-        return asyncio.shield(seating) if seating and not seating.done() else None
-
-    def take_seat_wait(self, quota: str | None) -> tuple[float, bool]:
-        """How long the run waited to start, and whether behind guesses. Only its first call is told."""
-        return self._seat_waits.pop(quota, (0.0, False))
-
     def landed(self, flight: Flight) -> None:
         self.flights.discard(flight)
-        if self.purse and flight.ended:
-            self.purse.close(flight)
         self._landed.set()
         self.proposals.launch_soon()
 
@@ -753,7 +664,6 @@ _HANDLERS: dict[type, Callable[[Session, Any], None]] = {
     Need: Session._on_need,
     Plan: Session._on_plan,
     Put: Session._on_put,
-    GoAhead: Session._on_go_ahead,
     Heard: Session._on_heard,
     Asleep: Session._on_asleep,
     Made: Session._on_made,

@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 from lookahead.dialects import dialect_of
 from lookahead.dialects.size import Size
-from lookahead.quota.estimates import Weight
 
 _Kind = tuple[str, str, bool, int]
 
@@ -31,15 +30,11 @@ class Order(NamedTuple):
         return self.line, self.size.model, self.size.may_reason, self.size.longest_answer.bit_length()
 
 
-def weight_of(size: Size, order: Order | None, url: str, cold_prefixes: int) -> Weight:
-    """Return what a request shows of its count under a limit by the minute. It has an `order` if it asks a model.
-
-    A prompt with prefixes that are new to the provider is of another kind than one that may come from its cache.
-    """
+def weight_of(size: Size, order: Order | None, url: str) -> tuple[int, int, bool, int]:
+    """Return the first fields of a request's `quota.estimates.Weight`. It has an `order` if it asks a model."""
     output = size._replace(may_reason=False).longest_answer
     least = 0 if (dialect := dialect_of(url)) and dialect.counts_usage else size.least
-    kind = order and (order.kind, cold_prefixes)
-    return Weight(size.most - output, output, bool(order) and not size.most_output, least, kind)
+    return size.most - output, output, bool(order) and not size.most_output, least
 
 
 class Tariff:

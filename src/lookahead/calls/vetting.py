@@ -12,9 +12,9 @@ import time
 from collections.abc import Sequence
 from enum import Enum
 
+from lookahead.calls.bookings import HostFull
 from lookahead.calls.early_streams import MOMENT
 from lookahead.calls.flight import Flight
-from lookahead.calls.hosts import Host
 from lookahead.calls.likeness import Answer, Likeness, Trust, answer_of
 from lookahead.core.identity import is_lookup_key
 from lookahead.core.messages import Part, Request
@@ -24,7 +24,7 @@ _LARGEST = 256 << 10  # No busy page is longer.
 _FIRST_CALLS_WAIT = 0.25  # Of its own time: for so long the first of a crowd waits for others to compare it with.
 _OTHERS_WAIT = 2.0
 _FIRST_PAUSE, _LEAST_PATIENCE = 0.25, 2.0  # For a busy page that comes again alone.
-_DRAIN_SECONDS, _LOOK_SECONDS = 30.0, 0.01
+_DRAIN_SECONDS, _LOOK_SECONDS = 30.0, 0.02
 _BACK_OFF = (0.0, 0.4, 2.0)  # A guess that gets one more busy page than this waits for the script.
 
 
@@ -36,32 +36,32 @@ class Ruling(Enum):
 
 def is_vetted(flight: Flight) -> bool:
     """Tell whether this is the start of a lookup's success, from a server that has no declared quota."""
-    is_ours = flight.host is not None and flight.by_node and flight.is_lookup and is_lookup_key(flight.key)
+    is_ours = bool(flight.host) and flight.is_lookup and is_lookup_key(flight.key)
     is_short = sum(len(part.data) for part in flight.held) <= _LARGEST
     return is_ours and flight.is_success and is_short and not flight.is_stream
 
 
 def awaits_rest(flight: Flight) -> float:
     """Return for how much longer to keep the start of such an answer back, so that it can be judged whole."""
-    if flight.held[-1].last or not _may_meet_guesses(flight):
+    if flight.held[-1].last or not flight.may_meet_guesses:
         return 0.0
     return max(0.0, flight.answered_at + MOMENT - time.time())
 
 
 def note_model(flight: Flight, request: Request, parts: Sequence[Part]) -> None:
     """Learn from a whole answer whose start the script has had already, if no guess can have had a part in it."""
-    if flight.host and not _may_meet_guesses(flight) and sum(len(part.data) for part in parts) <= _LARGEST:
-        likeness = flight.host.answers[flight.call.tool]
+    if flight.host and not flight.may_meet_guesses and sum(len(part.data) for part in parts) <= _LARGEST:
+        likeness = _likeness_for(flight)
         likeness.arrived(answer := answer_of(request, parts, flight.ended_at - flight.started, 0))
         likeness.confirm(answer)
 
 
-def _may_meet_guesses(flight: Flight) -> bool:
-    return flight.began_early or flight.gate.quota.congestion.footprint.has_guessed(flight.gate.now())
+def _likeness_for(flight: Flight) -> Likeness:
+    return flight.session.hub.answers.of(flight.host, flight.call.tool)
 
 
-def _lookups_at(host: Host) -> list[Flight]:
-    return [guess for guess in host.guesses() if isinstance(guess, Flight) and guess.is_lookup]
+def _note_full(flight: Flight, busy_page: Answer) -> None:
+    flight.session.slots.line.tell(HostFull(flight.host, busy_page.crowd - 1))
 
 
 class Vetting:
@@ -72,7 +72,7 @@ class Vetting:
         self._answer: Answer | None = None  # Its latest, until that is kept or taken back.
         self._doubted: Answer | None = None  # The one for which it now goes alone.
         self._likeness = Likeness()
-        self._paused: Host | None = None
+        self._paused: Flight | None = None  # The try after which it has stopped its host's guesses.
         self._is_alone = self._goes_again = False
         self._guesses = 0
         self._pause = self._waited = 0.0
@@ -93,25 +93,24 @@ class Vetting:
 
     def arrived(self, flight: Flight, request: Request, credit: float) -> bool:
         """Note a whole answer. Its run can spare `credit` seconds. Returns whether it shows up an earlier one."""
-        assert flight.host
-        self._likeness = likeness = flight.host.answers[flight.call.tool]
-        answer = answer_of(request, flight.held, flight.ended_at - flight.started, flight.stamp.guesses)
+        self._likeness = likeness = _likeness_for(flight)
+        answer = answer_of(request, flight.held, flight.ended_at - flight.started, flight.guesses_ahead)
         likeness.arrived(answer)
         self.request, self._answer, doubted = request, answer, self._doubted
         if (flight.began_early or flight.was_among_guesses) and not doubted:
             return False
         is_same = doubted is not None and doubted.form == answer.form
-        is_suspect = likeness.tells_of_load(answer) or (is_same and flight.blame.is_haunted())
+        is_suspect = likeness.tells_of_load(answer) or (is_same and flight.facts.is_haunted)
         # Only a clear sign of a limit by the minute is worth all that the run has gained.
         is_clear = likeness.is_refuted(answer) or likeness.is_quick(answer)
         has_time = self._waited < _LEAST_PATIENCE or (is_clear and credit > 0 and self._waited < WINDOW)
-        self._goes_again = is_suspect and has_time and _may_meet_guesses(flight)
+        self._goes_again = is_suspect and has_time and flight.may_meet_guesses
         if self._goes_again:
             return False
         self._close(is_true=self._is_alone or not doubted)
         if is_shown := bool(doubted and not is_same and likeness.refute(doubted)):
             assert doubted
-            flight.host.was_full(doubted.crowd)
+            _note_full(flight, doubted)
         return is_shown
 
     def rule(self, flight: Flight, is_needed: bool = False) -> Ruling:
@@ -145,9 +144,9 @@ class Vetting:
 
     def _take_back(self, flight: Flight) -> Answer:
         answer, self._answer, self._goes_again = self._answer, None, False
-        assert answer and flight.host
+        assert answer
         if self._likeness.is_refuted(answer):
-            flight.host.was_full(answer.crowd)
+            _note_full(flight, answer)
         return answer
 
     def next_guess(self, flight: Flight) -> float | None:
@@ -158,28 +157,29 @@ class Vetting:
 
     def next_need(self, flight: Flight) -> asyncio.Task[None]:
         """Stop the server's guesses. Returns what a needed call has to wait for before it goes again."""
-        assert flight.host
         if self._doubted:
             self._pause = 2 * self._pause or _FIRST_PAUSE
             self._waited += self._pause
-        if self._doubted and flight.blame.is_shared():  # Only this stops the guesses of other gateways.
-            flight.gate.quota.congestion.make_way(flight.run, flight.gate.now(), self._pause, True, flight.scope)
+        if self._doubted and flight.facts.is_shared:  # Only this stops the guesses of other gateways.
+            flight.make_way(self._pause, at_any_cost=True)
         answer = self._take_back(flight)
         self._doubted = self._doubted or answer
         if not self._paused:
-            self._paused = flight.host
-            flight.host.pause(1)
-        return flight.session.hub.watch(asyncio.create_task(self._await_room(flight.host)))
+            self._paused = flight
+            flight.session.slots.pause_host(flight.host, 1)
+        return flight.session.hub.watch(asyncio.create_task(self._await_room(flight)))
 
-    async def _await_room(self, host: Host) -> None:
+    async def _await_room(self, flight: Flight) -> None:
         until = time.monotonic() + _DRAIN_SECONDS
         await asyncio.sleep(self._pause)
-        while _lookups_at(host) and time.monotonic() < until:
+        await flight.consult()
+        while flight.facts.lookups and time.monotonic() < until:
             await asyncio.sleep(_LOOK_SECONDS)
-        self._is_alone = not _lookups_at(host)
+            await flight.consult()
+        self._is_alone = not flight.facts.lookups
 
     def end(self) -> None:
         """The call has an answer, or is given up."""
         if self._paused:
-            self._paused.pause(-1)
+            self._paused.session.slots.pause_host(self._paused.host, -1)
             self._paused = None

@@ -42,7 +42,7 @@ class Hello(NamedTuple):
     token: str = ""  # With `name` and `team`, this is its `core.membership.Identity`.
     team: str = ""
     lacks_walls: bool = False  # It cannot keep scripts apart, so it takes only the runs of its `team`, or of none.
-    link: str = ""  # Names this connection, if the runner sends requests itself: see `core.orders`.
+    link: str = ""  # Names this connection: see `core.orders`.
     lacks_moat: bool = False  # It cannot obey `Assign.opened`.
 
 

@@ -5,6 +5,7 @@ A provider reads the tools first, then the system prompt, then the conversation,
 
 from __future__ import annotations
 
+import hashlib
 import re
 
 from lookahead.dialects import _fields
@@ -23,11 +24,13 @@ def prefixes_in(body: bytes, cache: int) -> tuple[int, ...]:
     """Hash the first 4 KB of the prompt, its first 8 KB, and so on. `cache` tells whose cache they would be in."""
     fields = _fields(body) if len(body) > SHORTEST_PREFIX else None
     text = _text_of([fields[name] for name in _PARTS if name in fields]) if fields else ""
-    hashes, start, end = [cache], 0, SHORTEST_PREFIX
+    hashes, start, end = [], 0, SHORTEST_PREFIX
+    digest = hashlib.sha256(b"%d" % cache)  # The same in every process, since a gateway compares its runners' hashes.
     while end <= len(text):
-        hashes.append(hash((hashes[-1], text[start:end])))
+        digest.update(text[start:end].encode(errors="replace"))
+        hashes.append(int.from_bytes(digest.digest()[:7]))
         start, end = end, 2 * end
-    return tuple(hashes[1:])
+    return tuple(hashes)
 
 
 def _text_of(value: object) -> str:

@@ -13,6 +13,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from lookahead.calls import holdings
+from lookahead.calls.holdings import Holdings
 from lookahead.core.channel import Channel
 from lookahead.core.handover import Adopt, Gone, NoScript, Release, Strays
 from lookahead.core.membership import Ticket
@@ -37,7 +39,6 @@ from lookahead.core.nodes import (
 from lookahead.core.orders import Recount
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.roster import Tickets
-from lookahead.runner.sender import Line, Sender
 from lookahead.store.base import Kind
 
 OUTCOME_RETRY_SECONDS = 2.0
@@ -80,8 +81,8 @@ class Redial:
 class Link:
     """One connection to a gateway."""
 
-    def __init__(self, channel: Channel, line: Line) -> None:
-        self.channel, self.line = channel, line
+    def __init__(self, channel: Channel, slots: holdings.Link) -> None:
+        self.channel, self.slots = channel, slots
         self.attempts: dict[str, Attempt] = {}  # The latest for each run.
         self.preparing: set[asyncio.Task[None]] = set()
         self.saved: dict[int, Saved] = {}  # By stream, for the next `Assign`.
@@ -119,8 +120,8 @@ class Link:
 
 
 class Links:
-    def __init__(self, sender: Sender) -> None:
-        self.sender = sender
+    def __init__(self, holdings: Holdings) -> None:
+        self.holdings = holdings
         self.open: set[Link] = set()
         self.tickets = Tickets()
         self._strays: dict[str, Attempt] = {}  # The latest for each run.
@@ -139,7 +140,7 @@ class Links:
     def unsettled(self) -> set[str]:
         """The runs of which this runner has something to save, and should not leave before it has."""
         news = {news.run for news, _ in self._news.values() if self.open or _is_outcome(news)}
-        return news.union(self.sender.awaited_runs(), self._strays, *(link.attempts for link in self.open))
+        return news.union(self.holdings.awaited_runs(), self._strays, *(link.attempts for link in self.open))
 
     def forget_tickets(self, running: set[str]) -> None:
         """Drop the tickets for runs of which there is nothing left to say."""
@@ -150,21 +151,23 @@ class Links:
 
     def close(self, link: Link) -> None:
         self.open.remove(link)
-        link.line.close()
+        link.slots.close()
         for attempt in list(link.attempts.values()):
             self._release(link, attempt)
 
     def receive(self, link: Link, message: Any) -> bool:
         """Returns whether that was all there is to do about the message."""
+        link.slots.note_word()
         if type(message) is Envelope:
             attempt = link.attempts.get(message.run)
             if attempt and attempt.epoch == message.epoch:
                 attempt.receive(message.message)
         elif type(message) is Recount:
             for other in self.open:
-                if other.line.name == message.link:
+                if other.slots.name == message.link:
+                    other.slots.close()
                     other.channel.abort()
-            link.channel.send(self.sender.count(message.link))
+            link.channel.send(self.holdings.count(message.link))
         elif type(message) is Assign:
             self._revoke(message.run, message.epoch - 1)
             return False
@@ -223,7 +226,6 @@ class Links:
         """Call this with each beat."""
         for link in self.open:
             link.check()
-            link.line.beaten_at = asyncio.get_running_loop().time()
         self._alone = 0.0 if self.open else self._alone + BEAT_SECONDS
         while self._strays and self._alone > ALONE_SECONDS:
             self._strays.popitem()[1].dismiss()
@@ -258,7 +260,7 @@ class Links:
                 del holder[adopt.run]
                 self._revoke(adopt.run, adopt.epoch - 1)
                 self.hold(link, attempt)
-                return attempt.join(adopt, link.channel.send)
+                return attempt.join(adopt, link.channel.send, link.slots.name)
         self._revoke(adopt.run, adopt.epoch - 1)
         link.channel.send(Envelope(adopt.run, adopt.epoch, NoScript()))
 

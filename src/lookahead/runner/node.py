@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from lookahead.calls.holdings import Holdings
 from lookahead.calls.hub import Hub
 from lookahead.core import machine
 from lookahead.core.errors import UsageError
@@ -41,7 +42,6 @@ from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import Link, Links, Redial
 from lookahead.runner.pulse import Pulse
 from lookahead.runner.roster import Join, Roster
-from lookahead.runner.sender import Sender
 from lookahead.runner.setup import Setup
 from lookahead.runner.workshop import Workshop
 
@@ -62,7 +62,7 @@ class Runner:
         self._boot = os.urandom(8).hex()
         self._disk = machine.folder_name(node.data)
         self._pulse = Pulse(self._roster, self._boot)
-        self._links = Links(Sender(self._disk or self._boot, self._boot))
+        self._links = Links(Holdings(self._disk or self._boot, self._boot))
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._seeing_out: dict[Attempt, asyncio.Task[None]] = {}  # Their scripts have ended, and their sessions not.
@@ -80,6 +80,7 @@ class Runner:
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
         self._hub = Hub(None, {})  # type: ignore[arg-type]
+        self._hub.holdings = self._links.holdings
         await self._workshop.try_walls()
         self._pulse.beaten()
         async with asyncio.TaskGroup() as group:
@@ -164,7 +165,7 @@ class Runner:
             else:
                 log.info("connected to %s", gateway)
                 reported, began = False, time.monotonic()
-                await self._serve_link(Link(channel, self._links.sender.open_line(channel.send)))
+                await self._serve_link(Link(channel, self._links.holdings.open()))
                 pause = redial.after_link(time.monotonic() - began)
                 log.warning("the connection to %s has ended", gateway)
             await asyncio.sleep(pause)
@@ -179,7 +180,7 @@ class Runner:
             _, token, team = self._roster.membership.identity
             hello = hello._replace(token=token, team=team, lacks_walls=not self._workshop.has_walls)
             hello = hello._replace(lacks_moat=not self._workshop.has_moat)
-            hello = hello._replace(link=link.line.name if self._node.sends_calls else "")
+            hello = hello._replace(link=link.slots.name)
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
@@ -220,7 +221,7 @@ class Runner:
             link.channel.send(Ended(assign.run, assign.epoch, f"{self._node.name} has no room", blame=False))
             return
         try:
-            attempt = Attempt(self._hub, assign, link.channel.send, self._links.deliver, saved, rows)
+            attempt = Attempt(self._hub, assign, link.channel.send, self._links.deliver, saved, rows, link.slots.name)
         except Exception as error:  # One run's record must not close the connection that the others share.
             log.exception("the record of run %r cannot be read", assign.run)
             reason = f"its record could not be read ({type(error).__name__}): see the log of {self._node.name}"

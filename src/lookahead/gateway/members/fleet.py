@@ -30,7 +30,7 @@ from lookahead.core.nodes import (
     Hello,
     Prepare,
 )
-from lookahead.core.orders import Came, Counted, Landed, Left, Overran, disk_of
+from lookahead.core.orders import Counted, disk_of
 from lookahead.core.presence import Standstill
 from lookahead.core.wire import fit
 from lookahead.gateway.members.patience import CROWDED, Patience, Verdicts
@@ -113,7 +113,8 @@ class Runner:
         self._is_for_one_team = bool(hello.team or hello.lacks_walls)
         self.folders: dict[str, float] = {}  # When it was last allowed to fetch each, the oldest first.
         self.entrust: Callable[[str, int], None] = lambda run, born: None  # Sends it the ticket for a script.
-        self.courier: Courier | None = None  # If it sends requests.
+        self.courier: Courier | None = None
+        self.leavers: dict[tuple[str, int], Guest] = {}  # Stopped attempts that still have slots, by run and epoch.
         self.guests: dict[str, Guest] = {}
         self.elsewhere = hello.capacity  # Other gateways' scripts. Until its first beat it counts as full.
         self.draining = False
@@ -418,10 +419,8 @@ class Fleet:
         if runner.courier:
             runner.courier.note_word()
         if type(message) is Envelope:
-            if guest := runner.guests.get(message.run):
+            if guest := runner.leavers.get(message[:2]) or runner.guests.get(message.run):
                 guest.hear(message.epoch, message.message)
-        elif type(message) in (Left, Came, Overran, Landed) and runner.courier:
-            runner.courier.hear(message)
         elif type(message) is Counted:
             if runner.courier and disk_of(message.link) == disk_of(runner.courier.link):  # It speaks only for itself.
                 self._couriers.hear(message)

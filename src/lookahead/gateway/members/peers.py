@@ -11,7 +11,6 @@ from collections.abc import Mapping
 from functools import partial
 from typing import Any, Protocol
 
-from lookahead.calls.couriers import Couriers
 from lookahead.calls.hub import Hub
 from lookahead.calls.ledger import Audit, Ledger
 from lookahead.core import wire
@@ -87,7 +86,7 @@ class Peers:
         self.hub.on_news, self.hub.on_doubt = self._spread_news, self._confer
         self.hub.longest_call = longest
         self.hub.ledger = self._ledger = Ledger()
-        self.couriers = Couriers()
+        self.couriers = self.hub.couriers
         self._audit = Audit(self.couriers, self._members.close_ledger)
         self._has_news = False
         self._dead: set[str] = set()  # Those of the others whose process has certainly ended.

@@ -113,7 +113,7 @@ class Accounts:
     async def leave(self) -> None:
         """Report the last usage, and give back the grants. No call may start after this."""
         for till in self._tills.values():
-            till.charge_lasting(is_leaving=True)
+            till.list_open()
         if self._has_grants or any(till.used or till.named for till in self._tills.values()):
             await self.report()
         if self._has_grants:
@@ -122,7 +122,7 @@ class Accounts:
     def _take_usage(self) -> list[dict[str, Any]]:
         rows: list[dict[str, Any]] = []
         for team, till in self._tills.items():
-            till.charge_lasting()
+            till.list_open()
             sums = [{"script": script, "model": model, **figures} for (script, model), figures in till.used.items()]
             for row in *sums, *till.named:
                 texts = {name: _storable(text) for name, text in row.items() if isinstance(text, str)}

@@ -10,6 +10,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from hashlib import sha256
 from typing import Any, NamedTuple
 
@@ -94,12 +95,11 @@ class Attempt:
         self._may_guess = True
         self._opened = hub.opened if job.team else None
         self._places: ProgramPlaces | None = None
-        self.purse: Any = None
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         self.line = line = Line()
         self.counterpart = Counterpart(hub, line, run, epoch, Owner(job.submitter, job.program, job.priority, job.team))
-        self.scribe = self.counterpart.scribe
+        self.scribe, self.claims = self.counterpart.scribe, self.counterpart.claims
         self.scribe.on_fenced = self.stop
         line.on_fault = self._fail
         line.on(Rejoined, lambda _: self._end_adoption(True))
@@ -206,6 +206,7 @@ class Attempt:
 
     def _brief(self) -> None:
         """Tell the session what this gateway knows of its program, now and whenever that changes."""
+        self.claims.open()
         self._places = self._hub.history.places(self._claim.job, self._claim.env or {})
         self._places.watch(self.line.tell)
         if not self._may_guess:
@@ -220,7 +221,7 @@ class Attempt:
         try:
             if not (is_well_formed(message) and (type(message) is not Question or is_well_formed(message.message))):
                 raise ValueError(f"a runner has sent a malformed {type(message).__name__}")
-            self.line.hear(message)
+            self.line.hear(message, is_late=self.is_stopped)
             if self.witness.is_cleared():
                 self.line.tell(Cleared())
         except Exception as error:
@@ -244,7 +245,7 @@ class Attempt:
         return tuple(await self._outcomes.await_stream(self._claim.run, self._claim.epoch, asked.key))
 
     def mute(self, silent: bool) -> None:
-        pass
+        self.claims.mute(silent)
 
     def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None:
         """The runner says that this attempt is over, or with no epoch, the runner is gone."""
@@ -294,19 +295,23 @@ class Attempt:
 
     def stop(self, cut: Cut | None = None) -> None:
         """Hear no more. The script is ended if the run has, or is to start again. Otherwise it is left alive."""
-        self.is_stopped = True
+        self.is_stopped, heard_on = True, self._runner
         if runner := self._part():
             has_ended = self.scribe.ended.done() and self.scribe.ended.result()
             is_leaving = not has_ended and (cut is HANDED_OVER or cut is None)
             runner.channel.send((Release if is_leaving else Revoke)(self._claim.run, self._claim.epoch))
         self.counterpart.detach()
+        if heard_on and len(self.claims):  # Its runner has yet to say when these slots are free.
+            heard_on.leavers[name := self._claim[:2]] = self
+            self.claims.on_empty = partial(heard_on.leavers.__delitem__, name)
         if cut is not None and not self.cut.done():
             self.cut.set_result(cut)
 
     def _join(self, runner: Runner) -> None:
         run, epoch = self._claim[:2]
         self._runner, runner.guests[run] = runner, self
-        self.line.leg = Leg(lambda message: runner.channel.send(Envelope(run, epoch, message)), epoch)
+        link = runner.courier.link if runner.courier else ""
+        self.line.leg = Leg(lambda message: runner.channel.send(Envelope(run, epoch, message)), epoch, link)
         self.mute(runner.silent)
 
     def _part(self) -> Runner | None:

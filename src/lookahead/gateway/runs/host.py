@@ -336,6 +336,7 @@ class Host:
         witness = Witness(self._admission.programs[owned.claim.job.program], owned.claim.crashes)
         attempt = owned.attempt = Attempt(self._hub, owned.claim, self._outcomes, witness)
         attempt.on_try_out(partial(self._try_out, owned, attempt))
+        attempt.claims.draw_on(self.tenancy.accounts.till(owned.claim.job.team), owned.claim.job.script)
         scribe = attempt.scribe
         stops: list[asyncio.Future[Any]] = [scribe.ended, attempt.cut]
         starting = asyncio.create_task(self._start(owned, attempt))
@@ -402,6 +403,7 @@ class Host:
             is_fresh = claim.epoch == claim.base + 1 and not claim.job.is_retry
             record = Record() if is_fresh else await attempt.read_record()
             attempt.witness.resume_from(record.trail)
+            await attempt.claims.take_seats(is_new=not record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
             if alive_on := await attempt.adopt(self._fleet, record, lost.silence if lost else 0.0):
                 owned.runner = alive_on

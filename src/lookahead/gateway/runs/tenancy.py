@@ -67,9 +67,9 @@ class Tenancy:
             await asyncio.sleep(_LOOK_SECONDS)
             if not any(balance.is_spent for balance in self.accounts.balances.values()):
                 continue
-            waiting = [(each, purse) for each in attempts() if (purse := each.purse) and purse.is_empty]
+            waiting = [(each, purse) for each in attempts() if (purse := each.claims.purse) and purse.is_empty]
             is_crowded = self.must_queue("", len(waiting))
             for attempt, purse in waiting:
-                purse.give_up_seats()
+                attempt.claims.give_up_seats()
                 if is_crowded or purse.seconds_waited > STAY_SECONDS:
                     attempt.stand_down()
