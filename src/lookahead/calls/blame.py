@@ -1,4 +1,4 @@
-"""One try's entries in the accounts of its provider's guesses, and the `Facts` that those give about its failure.
+"""One try's entries in the accounts of its provider's guesses, and the `Scene` that those give about its failure.
 
 If guesses may be why it has failed, `retries` asks a read again. A side effect, or a stream whose start the script has,
 cannot be: it is given more time if it is only late, and otherwise the run parks. journal/one-account-of-guesses.md has
@@ -10,7 +10,7 @@ from __future__ import annotations
 from collections.abc import Hashable
 from typing import Any
 
-from lookahead.calls.bookings import LATELY, MOST_FAILURES, TOGETHER, Consult, Facts
+from lookahead.calls.bookings import LATELY, MOST_FAILURES, TOGETHER, Consult, Scene
 from lookahead.calls.hosts import Stamp
 from lookahead.calls.providers import Place
 from lookahead.calls.verdicts import Verdict
@@ -78,10 +78,10 @@ class Blame:
         most = max(account.most_early(self._sent_at) for account in self._accounts) + (stamp.ghosts if stamp else 0)
         return most or int(self.had_company(call))
 
-    def glance(self, call: Hashable, stamp: Stamp | None, is_effect: bool = False) -> Facts:
+    def glance(self, call: Hashable, stamp: Stamp | None, is_effect: bool = False) -> Scene:
         """Return the few facts that a try needs even if it goes well."""
         quota, host, now = self._place.gate.quota, self._place.host, self._now()
-        facts = Facts(
+        facts = Scene(
             self._accounts[0].has_guessed(now),
             any(account.is_shared for account in self._accounts),
             self.had_company(call),
@@ -99,7 +99,7 @@ class Blame:
             bears_effects=effects.has_borne(guesses), has_failed_effects=effects.has_failed_beside_guesses()
         )
 
-    def facts(self, call: Any, stamp: Stamp | None, asked: Consult) -> Facts:
+    def facts(self, call: Any, stamp: Stamp | None, asked: Consult) -> Scene:
         """Return all the facts. `call` is the try's claim, unless that has ended."""
         place, now, age, facts = self._place, self._now(), self.age, self.glance(call, stamp)
         quota, evidence = place.gate.quota, self.evidence(asked.is_stream)

@@ -99,7 +99,7 @@ class GiveWay(NamedTuple):
 
 
 @record
-class Written(NamedTuple):
+class Departed(NamedTuple):
     """The request has left. Only a call under a limit by the minute says so."""
 
     number: int
@@ -180,7 +180,7 @@ class Sleep(NamedTuple):
 
 
 @record
-class MakeWay(NamedTuple):
+class StopGuesses(NamedTuple):
     """Stops guesses for a needed call that goes again. See `Congestion.make_way` and `keep_clear`."""
 
     where: Where
@@ -222,7 +222,7 @@ class AwaitRoom(NamedTuple):
 
 @record
 class Consult(NamedTuple):
-    """A question about a try, which may have ended. The answer is all the `Facts`."""
+    """A question about a try, which may have ended. The answer is all the `Scene`."""
 
     number: int
     where: Where
@@ -252,7 +252,7 @@ class Terms(NamedTuple):
 
 
 @record
-class Facts(NamedTuple):
+class Scene(NamedTuple):
     """What the gateway knows of a try's provider, over all runs. `blame` works them out."""
 
     # A `Grant` has these.
@@ -303,7 +303,7 @@ class Facts(NamedTuple):
 @record
 class Grant(NamedTuple):
     number: int
-    facts: Facts
+    facts: Scene
     counters: Counters | None = None  # If its host's window holds.
     waited: float = 0.0  # For a slot, a rate or its run's seat.
     behind_guess: bool = False

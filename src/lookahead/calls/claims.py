@@ -15,7 +15,7 @@ from typing import Any
 
 from lookahead.calls import bookings
 from lookahead.calls.blame import Blame
-from lookahead.calls.bookings import Ask, Consult, End, Facts, Quote, Reached, Signs
+from lookahead.calls.bookings import Ask, Consult, End, Quote, Reached, Scene, Signs
 from lookahead.calls.claim import Claim
 from lookahead.calls.hosts import Stamp
 from lookahead.calls.line import Line
@@ -100,11 +100,11 @@ class Claims:
         self._on(bookings.Promote, lambda claim, _: claim.promote())
         self._on(bookings.Abandon, lambda claim, word: claim.abandon(word.is_unseen))
         self._on(bookings.GiveWay, lambda claim, _: claim.give_way())
-        self._on(bookings.Written, lambda claim, _: claim.written())
+        self._on(bookings.Departed, lambda claim, _: claim.written())
         self._on(bookings.Outlasted, lambda claim, _: claim.overran())
         line.on(Reached, self._on_reached)
         line.on(bookings.Sleep, self._on_sleep)
-        line.on(bookings.MakeWay, self._on_make_way)
+        line.on(bookings.StopGuesses, self._on_make_way)
         line.on(bookings.PauseHost, self._on_pause)
         line.on(bookings.HostFull, lambda word: providers.host(word.host).cut(word.fits))
         line.on(bookings.GhostsBlamed, lambda word: providers.host(word.host).lay_ghosts())
@@ -274,7 +274,7 @@ class Claims:
         for gate in () if self.is_closed else self.providers.gates.values():
             gate.sleep(self.run, _within(sleep.seconds, math.inf), self.providers.longest_call)
 
-    def _on_make_way(self, word: bookings.MakeWay) -> None:
+    def _on_make_way(self, word: bookings.StopGuesses) -> None:
         place = self.providers.place(word.where)
         for gate in place.gates_at_host():
             seconds, congestion = _within(word.seconds, LONGEST_PAUSE), gate.quota.congestion
@@ -291,7 +291,7 @@ class Claims:
     async def _await_room(self, word: bookings.AwaitRoom) -> bool:
         return await self.providers.host(word.host).wait_until_empty(_within(word.patience, LONGEST_PAUSE))
 
-    async def _answer(self, asked: Consult) -> Facts:
+    async def _answer(self, asked: Consult) -> Scene:
         place, age = self.providers.place(asked.where), _within(asked.age, _MOST_SECONDS)
         blame = Blame(self.run, place, age)
         if asked.confers and not blame.had_company(self._claims.get(asked.number)):

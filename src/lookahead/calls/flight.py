@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from lookahead.calls import bookings, bulk
-from lookahead.calls.bookings import Ask, Bill, Consult, End, Facts, Grant, Quote, Signs
+from lookahead.calls.bookings import Ask, Bill, Consult, End, Grant, Quote, Scene, Signs
 from lookahead.calls.echoes import Echoes
 from lookahead.calls.interfaces import FlightOwner, FlightSession
 from lookahead.calls.leftovers import Receipt
@@ -373,7 +373,7 @@ class Flight(Try):
             self._looking.add_done_callback(lambda _: setattr(self, "_looking", None))
         return is_fresh
 
-    def _learn(self, facts: Facts) -> None:
+    def _learn(self, facts: Scene) -> None:
         self.facts = facts
         if not self.ended:
             self.was_among_guesses |= facts.was_among_guesses
@@ -381,7 +381,7 @@ class Flight(Try):
 
     def make_way(self, seconds: float, at_any_cost: bool, clear_seconds: float = 0.0) -> None:
         """Stop all guesses at its provider, since its call goes again in so many seconds."""
-        self._slots.line.tell(bookings.MakeWay(self.where, seconds, at_any_cost, clear_seconds))
+        self._slots.line.tell(bookings.StopGuesses(self.where, seconds, at_any_cost, clear_seconds))
 
     def _may_time_out(self) -> bool:
         """Silence is no timeout while the script is busy between two reads, or guesses delay what cannot go again."""
@@ -453,7 +453,7 @@ class Flight(Try):
 
     def _note_written(self) -> None:
         if self.limit.has_rates:
-            self.ticket.tell(bookings.Written(self.ticket.number))
+            self.ticket.tell(bookings.Departed(self.ticket.number))
 
     def _lose_answer(self, lost: Undelivered) -> None:
         """End a try that failed through no fault of its server's."""

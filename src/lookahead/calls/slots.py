@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from lookahead.calls import bookings
-from lookahead.calls.bookings import Ask, Counters, End, Facts, Grant, Where
+from lookahead.calls.bookings import Ask, Counters, End, Grant, Scene, Where
 from lookahead.calls.holdings import Holdings, Link
 from lookahead.calls.line import Leg, Line
 from lookahead.calls.scopes import Selectors, host_of
@@ -53,7 +53,7 @@ class Ticket:
         self.name = ""  # As in `orders.try_name`, once it has a slot on a cluster.
         self.is_granted = self.has_moved = False
         self.is_revocable = False  # The script has reached it, but its gateway may have a relay hang up on it still.
-        self.facts, self.wants_signs = Facts(), False
+        self.facts, self.wants_signs = Scene(), False
         self.counters: Counters | None = None
         self._slots, self._asked_at, self._granted_at = slots, slots.clock.monotonic(), 0.0
         self._legs: list[Leg] = []  # Those that know of it. The first has its slot.
@@ -189,7 +189,7 @@ class Slots:
         if unheard:
             self._unsettled.append((ticket.as_adopted(), unheard))
 
-    async def consult(self, asked: bookings.Consult, known: Facts) -> Facts:
+    async def consult(self, asked: bookings.Consult, known: Scene) -> Scene:
         """Return the facts about a try. With no gateway left to ask, any guesses that were there get the blame."""
         asking = asyncio.ensure_future(self.line.ask(asked))
         try:
@@ -197,7 +197,7 @@ class Slots:
         finally:
             asking.cancel()
         if asking.done():
-            facts: Facts = asking.result()
+            facts: Scene = asking.result()
             return facts
         blames = known.has_guessed or known.was_among_guesses
         return known._replace(failures=bookings.MOST_FAILURES, may_explain_refusal=blames, explains_silence=blames)

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from enum import Enum
 
-from lookahead.calls.bookings import MOST_FAILURES, Facts, Where
+from lookahead.calls.bookings import MOST_FAILURES, Scene, Where
 from lookahead.calls.reading import Reading
 from lookahead.calls.tariff import Order, Tariff
 from lookahead.calls.verdicts import Verdict
@@ -38,7 +38,7 @@ class Try(Reading):
         self.key, self.call, self.shape, self.order, self._size, self._tariff = key, call, shape, order, size, tariff
         self.stage = Stage.WAITING
         self.effect = self.began_early = False
-        self.where, self.facts = Where(), Facts()  # The facts are the latest that the gateway has sent.
+        self.where, self.facts = Where(), Scene()  # The facts are the latest that the gateway has sent.
         self.declared: Limit | None = None  # Its quota's.
         self.was_among_guesses = False  # Any run's guess was at its provider, up to its last part.
         self.crowd = 0  # The most guesses that its provider is known to have had meanwhile.
