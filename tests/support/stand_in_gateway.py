@@ -99,7 +99,8 @@ class Attempt:
 
 
 class StandInGateway:
-    def __init__(self, root, name="runner1", capacity=8, env=None, terminal=None, prefix=()):
+    def __init__(self, root, name="runner1", capacity=8, env=None, terminal=None, prefix=(), patch=""):
+        self._patch = patch
         self.root, self.data, self._capacity, self._env = root, root / "data" / name, capacity, env or {}
         self.data.mkdir(parents=True)
         self.messages, self._attempts, self._bundles = defaultdict(list), {}, {}
@@ -111,7 +112,7 @@ class StandInGateway:
         port = next(s.getsockname()[1] for s in self._server.sockets if s.family == socket.AF_INET)
         self.runner = await asyncio.create_subprocess_exec(
             *self._prefix,
-            *(sys.executable, "-c", _RUNNER, str(port), str(self.data), str(self._capacity)),
+            *(sys.executable, "-c", self._patch + _RUNNER, str(port), str(self.data), str(self._capacity)),
             stdin=asyncio.subprocess.PIPE,
             env=os.environ | self._env,
             start_new_session=True,
@@ -166,13 +167,13 @@ class StandInGateway:
         def receive(message):
             if type(message) is Hello:  # A runner that is behind makes other connections, only to say so.
                 self.channel = connection
+            elif type(message) is Beat:  # Or the runner would hang up if a script took ten seconds to start.
+                connection.send(Alive())
             self._receive(message)
 
         connection.start(receive)
 
     def _receive(self, message):
-        if type(message) is Beat:  # Or the runner would hang up if a script took ten seconds to start.
-            self.channel.send(Alive())
         self._news.set()
         self.messages[type(message)].append(message)
         if type(message) is Fetch:

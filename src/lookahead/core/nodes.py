@@ -44,6 +44,7 @@ class Hello(NamedTuple):
     lacks_walls: bool = False  # It cannot keep scripts apart, so it takes only the runs of its `team`, or of none.
     link: str = ""  # Names this connection: see `core.orders`.
     lacks_moat: bool = False  # It cannot obey `Assign.opened`.
+    member: int = 0  # If it is a further process of that runner. Its `boot` then begins with the first one's, and a +.
 
 
 @record

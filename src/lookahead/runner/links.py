@@ -127,7 +127,7 @@ class Links:
         self._strays: dict[str, Attempt] = {}  # The latest for each run.
         self._news: dict[OutcomeKept, tuple[News, float]] = {}  # Not yet saved, and when to send each.
         self._once_saved: dict[OutcomeKept, Callable[[], None]] = {}
-        self._alone = 0.0
+        self.alone_seconds = 0.0
         self._is_due = False
 
     def channels(self) -> list[Channel]:
@@ -226,8 +226,8 @@ class Links:
         """Call this with each beat."""
         for link in self.open:
             link.check()
-        self._alone = 0.0 if self.open else self._alone + BEAT_SECONDS
-        while self._strays and self._alone > ALONE_SECONDS:
+        self.alone_seconds = 0.0 if self.open else self.alone_seconds + BEAT_SECONDS
+        while self._strays and self.alone_seconds > ALONE_SECONDS:
             self._strays.popitem()[1].dismiss()
         self._send()
 

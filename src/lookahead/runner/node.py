@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import os
 import random
 import signal
@@ -36,10 +37,12 @@ from lookahead.core.nodes import (
 )
 from lookahead.core.packs import PackAnswer
 from lookahead.process import proc
+from lookahead.runner import family
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.courier import Courier
+from lookahead.runner.crew import Crew
 from lookahead.runner.harvest import Harvester
-from lookahead.runner.links import Link, Links, Redial
+from lookahead.runner.links import ALONE_SECONDS, Link, Links, Redial
 from lookahead.runner.pulse import Pulse
 from lookahead.runner.roster import Join, Roster
 from lookahead.runner.setup import Setup
@@ -54,6 +57,7 @@ REJOIN_SECONDS = 3.0
 
 class Runner:
     def __init__(self, setup: Setup, join: Join | None) -> None:
+        self._setup, self._member = setup, setup.member
         self._node = node = setup.node
         self._roster, self._join = Roster(setup.membership), join
         self.is_dismissed = False
@@ -61,6 +65,9 @@ class Runner:
         self._pressure = self._workshop.pressure
         self._boot = os.urandom(8).hex()
         self._disk = machine.folder_name(node.data)
+        if member := self._member:
+            self._boot, self._disk = f"{member.boot}+{self._boot}", self._disk and f"{self._disk}+{member.number}"
+        self._crew = Crew(self._boot)
         self._pulse = Pulse(self._roster, self._boot)
         self._links = Links(Holdings(self._disk or self._boot, self._boot))
         self._harvester = Harvester(Courier(self._links.channel_of))
@@ -72,7 +79,8 @@ class Runner:
 
     @property
     def _capacity(self) -> int:
-        return self._node.capacity or self._pressure.reading.capacity
+        reading = self._pressure.reading
+        return math.ceil((self._node.capacity or 0) / reading.processes) or reading.capacity
 
     async def serve(self) -> None:
         """Returns when it has drained."""
@@ -87,13 +95,18 @@ class Runner:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
             chores.append(group.create_task(self._lag.watch(self._round_trip)))
-            while not self._leaving and (not self._draining or self._attempts or self._unsettled()):
+            while not self._leaving and (not self._draining or self._attempts or self._unsettled() or self._crew):
                 await asyncio.sleep(BEAT_SECONDS)
                 self._links.check()
                 self._beat()
                 self._evict()
-                if self._draining:
+                if self._member:  # Only the first process can join again, so this one makes way for a new one.
+                    self._draining |= self._links.alone_seconds > ALONE_SECONDS
+                elif self._draining:
                     self._name_runs()
+                else:
+                    setup = self._setup._replace(membership=self._roster.membership)
+                    self._crew.tend(setup, self._pressure.cores, self._pressure.reading.load)
             for channel in (channels := self._links.channels()):
                 channel.close()
             if channels:
@@ -104,7 +117,8 @@ class Runner:
 
     def _drain(self, evict: bool) -> None:
         """Take no more runs. The same request again, or a milder one, means that it has to leave at once."""
-        self._leaving = self._evicting or (self._draining and not evict)
+        self._leaving = not self._member and (self._evicting or (self._draining and not evict))
+        self._crew.pass_on(signal.SIGTERM if evict else signal.SIGINT)
         self._draining, self._evicting = True, evict
         doing = "handing over" if evict else "draining"
         log.info("leaving now" if self._leaving else f"{doing} {self._running()} scripts")
@@ -180,7 +194,7 @@ class Runner:
             _, token, team = self._roster.membership.identity
             hello = hello._replace(token=token, team=team, lacks_walls=not self._workshop.has_walls)
             hello = hello._replace(lacks_moat=not self._workshop.has_moat)
-            hello = hello._replace(link=link.slots.name)
+            hello = hello._replace(link=link.slots.name, member=self._member.number if self._member else 0)
             link.channel.send(hello._replace(process=tuple(machine.Process.current()), disk=self._disk))
             link.channel.send(self._state())
             link.channel.start(partial(self._receive, link))
@@ -286,6 +300,8 @@ def main(setup: Setup, join: Join | None = None) -> None:
     """Blocks until the runner has handed over its runs after SIGTERM, or has finished them after SIGINT."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     machine.allow_most_files()
+    if setup.member:
+        family.die_with(setup.member.leader)
     asyncio.run((runner := Runner(setup, join)).serve())
     if runner.is_dismissed:
         raise UsageError("this runner's token has been revoked: start it with another")

@@ -24,7 +24,7 @@ from lookahead.runner import cgroups
 
 MEMORY_PER_SCRIPT = 64 * MIB
 TASKS_PER_SCRIPT = 8  # Its keeper, itself, its shadow's processes, and a few threads.
-_ROW = struct.Struct("<d3I2f")
+_ROW = struct.Struct("<d3I2fI")
 _STALE_SECONDS = 5.0
 _WEIGHT = 0.4  # Of the newest sample in an average.
 _MOST_PER_CORE = 4  # Scripts that want a core. More would add no work done, and would only slow those that are live.
@@ -42,6 +42,7 @@ class _Row(NamedTuple):
     cores: int
     runnable: float  # Its scripts that are computing, or waiting for a core to compute on.
     expected: float  # The cores that its scripts are known to need.
+    crew: int  # Equal for the processes of one runner.
 
 
 class Reading(NamedTuple):
@@ -51,10 +52,13 @@ class Reading(NamedTuple):
     demand: float = 0.0  # The scripts and shadows that are computing or waiting to, for each core.
     cpu_room: int = 1  # This runner's part of the further scripts that the cores can serve.
     memory_room: int = 1  # The same for the memory that is still free, since scripts may be far larger than reckoned.
+    processes: int = 1  # That this runner has.
 
 
 class Pressure:
-    def __init__(self, board: Path | None, groups: cgroups.Cgroups | None = None) -> None:
+    def __init__(self, board: Path | None, groups: cgroups.Cgroups | None = None, data: Path | None = None) -> None:
+        """`data` is the runner's own folder."""
+        self._crew = _name(data)
         self._groups, self._cpus = groups or cgroups.Cgroups(), sorted(os.sched_getaffinity(0))
         self._read_limits()
         self._board, self._place = _join(board)
@@ -83,7 +87,7 @@ class Pressure:
         self._passing += _WEIGHT * (passing - self._passing)
         self._load += _WEIGHT * (self._measure_load() - self._load)
         shared = _name(self._memory.group), _name(self._processes.group), self.cores_name
-        rows = self._exchange(own := _Row(now, *shared, self._runnable, expected))
+        rows = self._exchange(own := _Row(now, *shared, self._runnable, expected, self._crew))
         near = [row for row in rows if row.cores == own.cores]
         runnable_here, expected_here = sum(row.runnable for row in near), sum(row.expected for row in near)
         sharers = sum(row.memory == own.memory for row in rows)
@@ -101,7 +105,7 @@ class Pressure:
         spare = max(0.0, _MOST_PER_CORE * max(1, self.cores) - runnable_here)
         cpu_room = math.ceil(spare / _NEW_SCRIPT_CORES / len(near))
         memory_room = math.ceil(self._spare_memory(len(scripts), len(rows), sharers) / MEMORY_PER_SCRIPT)
-        rooms = cpu_room, max(memory_room, 0 if scripts else 1)
+        rooms = cpu_room, max(memory_room, 0 if scripts else 1), sum(row.crew == own.crew for row in rows)
         self.reading = Reading(max(1, int(capacity)), round(load, 1), runnable_here > self.cores + 1, demand, *rooms)
 
     def _spare_memory(self, scripts: int, on_machine: int, in_group: int) -> float:

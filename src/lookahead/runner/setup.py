@@ -10,6 +10,14 @@ from lookahead.core.login import TOKEN_VARIABLE, URL_VARIABLE
 from lookahead.core.membership import Identity, Membership, grant
 
 
+class Member(NamedTuple):
+    """One of a runner's further processes: see `runner.crew`."""
+
+    number: int
+    leader: int  # The first one's process id,
+    boot: str  # and its `Hello.boot`.
+
+
 class Setup(NamedTuple):
     membership: Membership
     node: Node
@@ -17,6 +25,7 @@ class Setup(NamedTuple):
     other_nodes: tuple[str, ...] = ()
     trust_scripts: bool = True  # It runs the scripts of no team even if it cannot hide those.
     neighbours: int = 1  # The runners on its machine, with itself.
+    member: Member | None = None
 
 
 def setup_from(config: Config, node: Node) -> Setup:

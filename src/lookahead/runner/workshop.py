@@ -87,7 +87,7 @@ class Workshop:
         secrets = [path for path in (setup.secret_file, *setup.other_nodes) if path]
         self.enclosures = Enclosures(data, self.folders, secrets, self._base_env)
         common = data.parent if data.name == node.name and os.access(data.parent, os.W_OK) else data
-        self.pressure = Pressure(common / f".runners-{zlib.crc32(socket.gethostname().encode()):08x}")
+        self.pressure = Pressure(common / f".runners-2-{zlib.crc32(socket.gethostname().encode()):08x}", data=data)
         self.starts = Starts(setup.neighbours, self.pressure.cores)
         self.interpreters = Interpreters(self._base_env, self.enclosures)
 

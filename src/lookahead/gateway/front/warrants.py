@@ -58,7 +58,8 @@ class Warrants:
             return message
         if type(message) is FilePiece:
             return message if message.run in runner.guests else None
-        held = {it[:2] for it in tickets if hmac.compare_digest(it.proof, self.ticket(runner.name, *it[:2]).proof)}
+        name = runner.identity.name
+        held = {it[:2] for it in tickets if hmac.compare_digest(it.proof, self.ticket(name, *it[:2]).proof)}
         if type(message) is Strays:
             return Strays(tuple(script for script in message.scripts if (script[0], script[2]) in held))
         if type(message) is Gone:
@@ -70,7 +71,7 @@ class Warrants:
         return message
 
     def _admit(self, runner: Runner) -> bool:
-        name, channel = runner.name, runner.channel
+        name, channel = runner.identity.name, runner.channel
         if channel.mark:
             if channel.mark != runner.identity.mark:
                 log.warning("a runner that calls itself %r has the key of another", name)

@@ -98,7 +98,8 @@ class Machine:
 
 class Runner:
     def __init__(self, channel: Channel, hello: Hello, host: Machine) -> None:
-        self.channel, self.name, self.capacity = channel, hello.name, hello.capacity
+        self.channel, self.capacity = channel, hello.capacity
+        self.name = f"{hello.name}+{hello.member:d}" if hello.member else hello.name
         self.cpu_capacity: int | None = None  # As in `Beat`.
         self.machine, self.zone = host, hello.zone
         self.is_slow = False
@@ -301,10 +302,12 @@ class Fleet:
         if not place.process:
             return False
         process = fit(machine.Process, place.process)
-        if (runner := self._by_name.get(place.runner)) and runner.boot != place.boot:
-            successor, disk = runner.home
-            if successor[:1] == (process.table,) or (disk and disk == place.disk):
-                return True
+        first = place.runner.partition("+")[0], place.boot.partition("+")[0]  # Further processes die with that one.
+        for name, boot in {(place.runner, place.boot), first}:
+            if (runner := self._by_name.get(name)) and runner.boot != boot:
+                successor, disk = runner.home[0], runner.home[1].partition("+")[0]
+                if successor[:1] == (process.table,) or (disk and disk == place.disk.partition("+")[0]):
+                    return True
         return process.seen_dead_by(machine.Process.current())
 
     async def await_return(self, place: Place, seconds: float) -> bool:
