@@ -1,20 +1,24 @@
-"""Real gateway processes, and a runner that the test plays by hand."""
+"""Real gateway processes, and real runners in the test's process, whose scripts the test plays by hand."""
 
 import asyncio
 import json
 import subprocess
 import sys
 from contextlib import suppress
+from functools import partial
+from unittest import mock
+from unittest.mock import AsyncMock, Mock
 
 import tomlkit
 
 from lookahead.client.gateways import Gateways
-from lookahead.core import bundle, config, machine
-from lookahead.core.channel import connect
-from lookahead.core.handover import Gone, Release
+from lookahead.core import bundle, config
 from lookahead.core.job import Job
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request
-from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Envelope, GoAhead, Hello, Revoke
+from lookahead.core.nodes import Beat, Envelope, Hello
+from lookahead.runner import attempt, node
+from lookahead.runner.pressure import Reading
+from lookahead.runner.setup import setup_from
 from support.replicas import free_port
 
 _EMPTY = bundle.serialise([])
@@ -29,15 +33,43 @@ node.main(config.load(sys.argv[1]), sys.argv[2])
 """
 
 
-class StandInAttempt:
-    def __init__(self, runner, gateway, channel, assign):
-        self.runner, self.gateway, self.channel, self.assign = runner, gateway, channel, assign
-        self.revoked = False
-        self.held_back = None  # A list, to keep each `GoAhead` in instead of answering it.
+class StandInAttempt(attempt.Attempt):
+    """A runner's attempt with its real session, and the test in place of the script and its agent."""
+
+    def __init__(self, runner, link, *args, **options):
+        super().__init__(*args, **options)
+        self.runner, self.gateway, self.channel = runner, link.channel.name, link.channel
         self._parts, self._waits = {}, {}
+        self._agent = Mock(from_gateway=self.hear, is_passing=False, close=dict)
+        self._killed = asyncio.Event()
+
+    @property
+    def revoked(self):
+        return self.dismissed.is_set()
+
+    @property
+    def adoptable(self):
+        """Unless its runner `keeps_scripts`, it ends with its gateway's connection."""
+        return self.runner.keeps_scripts and not self.revoked and (self.stay.has_concluded or not self.over)
+
+    async def run(self, *_):
+        await self._killed.wait()
+        await self.dismissed.wait()
+
+    def _kill(self):
+        self._killed.set()
+
+    def _to_agent(self, message):
+        if type(message) is Park:
+            self.hear(message)
+        super()._to_agent(message)
 
     def send(self, message):
-        self.channel.send(Envelope(self.assign.run, self.assign.epoch, message))
+        """Say what the script would."""
+        self._guarded(self._conclude if type(message) in (Exit, Park) else self._to_session, message)
+
+    def crash(self, reason="it was killed", blame=True):
+        self._end(reason, blame=blame)
 
     def _wait(self, key):
         return self._waits.setdefault(key, asyncio.get_running_loop().create_future())
@@ -45,11 +77,9 @@ class StandInAttempt:
     def hear(self, message):
         if type(message) is Arrived:
             self._parts.setdefault(message.part.key, []).append(message.part)
-        elif type(message) is GoAhead:
-            self.send(message) if self.held_back is None else self.held_back.append(message)
         elif type(message) is Park:
             self._wait(message.key).set_result(message)
-        elif type(message) is Kept:
+        elif type(message) is Kept and message.key in self._parts:
             parts = self._parts[message.key]
             if parts[message.number].last and not self._wait(message.key).done():
                 self._wait(message.key).set_result(b"".join(part.data for part in self._parts.pop(message.key)))
@@ -83,59 +113,113 @@ class StandInAttempt:
         self.send(Exit(0, {}))
 
 
-class StandInRunner:
-    def __init__(self, cluster, name, capacity, assigned):
-        self.name, self.silent, self.messages = name, False, []
-        self._cluster, self._capacity, self._assigned = cluster, capacity, assigned
-        self._attempts, self.channels = {}, {}
-        self._beating = asyncio.create_task(self._beat())
+class _Wire:
+    """A runner's connection, which carries nothing while the runner is silent."""
+
+    def __init__(self, runner, name, channel):
+        self._runner, self.name, self._channel = runner, name, channel
+        self.closed = asyncio.get_running_loop().create_future()
+        channel.closed.add_done_callback(lambda _: runner.unless_silent(self.closed.set_result, None))
+
+    def __getattr__(self, name):
+        return getattr(self._channel, name)
+
+    def send(self, message):
+        if type(message) is Hello and not self._runner.keeps_scripts:  # No gateway then waits to adopt one.
+            message = message._replace(boot="", process=(), disk="")
+        if type(message) is not Beat or not self._runner.silent:
+            self._runner.unless_silent(self._channel.send, message)
+
+    def start(self, receive):
+        def hear(message):
+            if type(message) is not Envelope:
+                self._runner.messages.append(message)
+            self._receive(message)
+
+        self._receive = receive
+        self._channel.start(partial(self._runner.unless_silent, hear))
+
+
+class StandInRunner(node.Runner):
+    """While it is `silent`, it is cut off from all other nodes."""
+
+    def __init__(self, cluster, name, capacity, assigned, keeps_scripts=False):
+        listed = config.Node(name, "runner", "127.0.0.1", "127.0.0.1", {}, "", capacity)
+        pressure = Mock(reading=Reading(0, cpu_room=1 << 20, memory_room=1 << 20), cores=1.0, cores_name=0)
+        workshop = AsyncMock(pressure=pressure, interpreters=Mock(), has_walls=True, has_moat=True)
+        with (
+            mock.patch.multiple(node, Workshop=lambda _: workshop, Pulse=Mock()),
+            mock.patch.object(node.machine, "folder_name", lambda _: name),
+        ):
+            super().__init__(setup_from(cluster, listed), None)
+        self.name, self.keeps_scripts, self.messages, self.channels = name, keeps_scripts, [], {}
+        self._assigned, self._wires, self._held = assigned, [], None
+        self._lag = AsyncMock(seconds=0.0, to_report=0.0)
+        self._links.check = partial(self.unless_silent, self._links.check, keep=False)
+        self._roster.connect_relay = partial(self._connect, self._roster.connect_relay)
+        self._tasks = [asyncio.create_task(self.serve())]
+
+    @property
+    def silent(self):
+        return self._held is not None
+
+    @silent.setter
+    def silent(self, is_silent):
+        held, self._held = self._held or [], None
+        if is_silent:
+            self._held = held
+        for act in () if is_silent else held:
+            act()
+
+    def unless_silent(self, act, *args, keep=True):
+        if not self.silent:
+            act(*args)
+        elif keep:
+            self._held.append(partial(act, *args))
+
+    async def _connect(self, connect, peer):
+        if self.silent:
+            raise ConnectionError("this runner is cut off")
+        self._wires.append(wire := _Wire(self, peer, await connect(peer)))
+        return wire
 
     async def join(self, gateway):
-        node = self._cluster.node(gateway)
         async with asyncio.timeout(60):
             while True:
                 with suppress(OSError):
-                    channel = await connect(node.host, node.ports["channel"], self._cluster.secret)
+                    self.channels[gateway] = wire = await self._connect(self._roster.connect, gateway)
                     break
                 await asyncio.sleep(0.05)
-        self.channels[gateway] = channel
-        channel.closed.add_done_callback(lambda _: self._end_scripts(channel))
-        channel.send(Hello(self.name, machine.identity(), self._capacity))
-        channel.send(Beat(0))
-        channel.start(lambda message: self._hear(gateway, channel, message))
+        self._tasks.append(asyncio.create_task(self._serve_link(node.Link(wire, self._links.holdings.open()))))
+        await asyncio.sleep(0)
 
-    def _end_scripts(self, channel):
-        """Unlike a real runner's, its scripts end with their connection."""
-        for name, attempt in self._attempts.items():
-            if attempt.channel is channel:
-                self.owe(Gone(*name))
+    def _accept(self, link, assign):
+        def start(*args, **options):
+            started = StandInAttempt(self, link, *args, **options)
+            asyncio.get_running_loop().call_soon(self._assigned, started)
+            return started
 
-    def _hear(self, gateway, channel, message):
-        if type(message) is Envelope:
-            self._attempts[message.run, message.epoch].hear(message.message)
-        elif type(message) is Assign:
-            self._attempts[message.run, message.epoch] = attempt = StandInAttempt(self, gateway, channel, message)
-            self._assigned(attempt)
-        elif type(message) in (Revoke, Release):
-            self._attempts[message].revoked = True
-            self.owe(Gone(*message))
-        else:
-            self.messages.append(message)
+        with mock.patch.object(node, "Attempt", start):
+            super()._accept(link, assign)
 
     def owe(self, news):
-        for channel in () if self.silent else self.channels.values():
-            channel.send(news)
+        self._links.deliver(news)
 
-    async def _beat(self):
-        while True:
-            await asyncio.sleep(BEAT_SECONDS)
-            for channel in () if self.silent else self.channels.values():
-                channel.send(Beat(0))
+    def _handle_signals(self):
+        pass
+
+    async def _idle(self):
+        pass
+
+    _call_all = _gauge = _prune = _idle
 
     def die(self):
-        self._beating.cancel()
-        for channel in self.channels.values():
-            channel.abort()
+        self.silent = True
+        for task in (*self._tasks, *self._hub.tasks):
+            task.cancel()
+        for wire in self._wires:
+            wire.abort()
+        self._hub.upstream.close()
 
 
 class Rig:
@@ -155,8 +239,9 @@ class Rig:
             command = [sys.executable, "-c", _MAIN.format(patch), self.folder, name]
             self.processes[name] = subprocess.Popen(command, stderr=log)
 
-    async def add_runner(self, capacity=1000, gateways=None):
-        runner = StandInRunner(self.config, f"runner{len(self.runners)}", capacity, self.attempts.put_nowait)
+    async def add_runner(self, capacity=1000, gateways=None, **options):
+        name = f"runner{len(self.runners)}"
+        runner = StandInRunner(self.config, name, capacity, self.attempts.put_nowait, **options)
         self.runners.append(runner)
         for name in gateways or self.names:
             await runner.join(name)

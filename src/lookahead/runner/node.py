@@ -84,9 +84,7 @@ class Runner:
 
     async def serve(self) -> None:
         """Returns when it has drained."""
-        loop = asyncio.get_running_loop()
-        for number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(number, self._drain, number == signal.SIGTERM)
+        self._handle_signals()
         self._hub = Hub(None, {})  # type: ignore[arg-type]
         self._hub.holdings = self._links.holdings
         await self._workshop.try_walls()
@@ -114,6 +112,10 @@ class Runner:
             for chore in chores:
                 chore.cancel()
         await self._workshop.enclosures.close()
+
+    def _handle_signals(self) -> None:
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, self._drain, number == signal.SIGTERM)
 
     def _drain(self, evict: bool) -> None:
         """Take no more runs. The same request again, or a milder one, means that it has to leave at once."""
