@@ -27,9 +27,11 @@ _MAIN = """
 import sys
 from lookahead.core import config
 from lookahead.gateway import node
+from lookahead.relay.node import within
 from lookahead.gateway.runs import outcomes
 {}
-node.main(config.load(sys.argv[1]), sys.argv[2])
+cluster = config.load(sys.argv[1])
+node.main(cluster, sys.argv[2], None, lambda: within(cluster, cluster.node(sys.argv[2])))
 """
 
 

@@ -70,6 +70,8 @@ class Runner:
         self._crew = Crew(self._boot)
         self._pulse = Pulse(self._roster, self._boot)
         self._links = Links(Holdings(self._disk or self._boot, self._boot))
+        self._hub = Hub(None, {})  # type: ignore[arg-type]
+        self._hub.holdings = self._links.holdings
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._seeing_out: dict[Attempt, asyncio.Task[None]] = {}  # Their scripts have ended, and their sessions not.
@@ -85,8 +87,6 @@ class Runner:
     async def serve(self) -> None:
         """Returns when it has drained."""
         self._handle_signals()
-        self._hub = Hub(None, {})  # type: ignore[arg-type]
-        self._hub.holdings = self._links.holdings
         await self._workshop.try_walls()
         self._pulse.beaten()
         async with asyncio.TaskGroup() as group:
@@ -304,6 +304,10 @@ def main(setup: Setup, join: Join | None = None) -> None:
     machine.allow_most_files()
     if setup.member:
         family.die_with(setup.member.leader)
-    asyncio.run((runner := Runner(setup, join)).serve())
-    if runner.is_dismissed:
+
+    async def serve() -> Runner:
+        await (runner := Runner(setup, join)).serve()
+        return runner
+
+    if asyncio.run(serve()).is_dismissed:
         raise UsageError("this runner's token has been revoked: start it with another")
