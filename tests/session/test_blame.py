@@ -6,7 +6,6 @@ import json
 import pytest
 from support.providers import CALL, Provider
 
-from lookahead.calls.couriers import Courier
 from lookahead.core.messages import Arrived, Failure, Head, Need, Park, Part, Plan, Request
 from lookahead.dialects.endings import is_complaint
 from lookahead.local import guess_log
@@ -130,10 +129,10 @@ def test_a_side_effect_does_not_time_out_behind_guesses(limit, guesses, work, ow
 @pytest.mark.parametrize(("missed", "expected"), [((), "read_timeout"), ((7, 8, 9), 200)])
 def test_a_request_does_not_time_out_while_its_gateway_is_cut_off_from_the_runner(missed, expected):
     async def scenario(fleet):
-        (run := Run(fleet, "run")).script.session.courier = link = Courier("link", print)
-        got = asyncio.create_task(outcome(run, "order"))
+        fleet.at_runners = True
+        got = asyncio.create_task(outcome(run := Run(fleet, "run"), "order"))
         for beat in range(20):
-            beat in missed or link.note_word()
+            run.script.connection.hold(beat in missed)
             await asyncio.sleep(0.5)
         return await got
 

@@ -10,7 +10,7 @@ import pytest
 from support.providers import Fleet, Provider
 from support.virtual import run_virtually
 
-from lookahead.calls.purse import Purse, Till
+from lookahead.calls.purse import Till
 from lookahead.core.budgets import Balance, Budget, usage_cells
 from lookahead.core.messages import Call, Head, Need, Part, Request
 from lookahead.core.prices import Prices
@@ -50,7 +50,7 @@ def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, c
     async def whole():
         fleet, till = Fleet(Model()), Till(asyncio.Event(), Prices({}))
         session = fleet.script("run").session
-        session.purse = Purse(till, session, "script.py")
+        session.counterpart.claims.draw_on(till, "script.py")
         balance = Balance("red", budget=budget and Budget(budget, "tokens", "month"))
         till.account.confirm(balance, budget or 0, time.monotonic())
         request = Request(method, f"https://provider.test{path}", (), json.dumps(asked).encode() * (method == "POST"))

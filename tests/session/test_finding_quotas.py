@@ -6,7 +6,7 @@ import time
 import pytest
 from support.providers import CALL, Provider
 
-from lookahead.core.messages import STAND_IN, Granted, Head, Leave, Need, Part
+from lookahead.core.messages import Granted, Head, Leave, Need, Part
 from lookahead.dialects.size import size_of
 from lookahead.quota.limit import Limit
 
@@ -57,12 +57,6 @@ def grants(limits, *steps):
         return found
 
     return play(scenario, Provider())
-
-
-def test_a_request_that_has_changed_gateways_keeps_its_models_slot_until_it_ends():
-    moved, other = Need(STAND_IN + "a", CALL, None, own=chat()), Need("b", CALL, None, own=chat())
-    found = grants({"model[m]": Limit(1)}, moved, other, Leave(moved.key))
-    assert found[1:] == [[moved.key], [moved.key, "b"]]
 
 
 def test_a_tool_that_is_about_to_make_a_request_does_not_wait_for_other_models():

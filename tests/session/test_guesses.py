@@ -6,7 +6,7 @@ import math
 import pytest
 from support.waiting import until
 
-from lookahead.calls import session
+from lookahead.calls import claims
 from lookahead.core.messages import Call, Exit, Granted, Guess, Leave, Part, Plan, Put, Revoked
 from lookahead.quota.limit import Limit
 from lookahead.quota.machine import Quota, Start
@@ -64,7 +64,7 @@ async def test_a_guess_that_outlasts_the_timeout_is_not_a_result(attempt, start_
     script.guess("a", timeout=0.2)
     await until(sim.log)
     flight = min(script.session.flights, key=lambda flight: flight.started or math.inf)
-    await until(lambda: flight._overdue)  # A gateway that has stalled gives the answer more time.
+    await until(lambda: flight._is_overdue)  # A gateway that has stalled gives the answer more time.
     sim.release()
     await until(lambda: flight.ended)
     assert (await script.get("a", timeout=0.2))[0].failure.kind == "read_timeout"
@@ -101,8 +101,8 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
         return todo
 
     monkeypatch.setattr(Quota, "step", watched)
-    monkeypatch.setattr(session, "_SEAT_SECONDS", math.inf)
-    monkeypatch.setattr(session, "_SEAT_PATIENCE", None)
+    monkeypatch.setattr(claims, "_SEAT_SECONDS", math.inf)
+    monkeypatch.setattr(claims, "_SEAT_PATIENCE", None)
     sim = start_sim(quota=9, hang_up="at-once" if cancellable else "never", latency={"ask": (0.1, 0.5, 0.03, 0.3)})
     hub = new_hub(Limit(9, cancellable=cancellable))
 
@@ -125,7 +125,7 @@ async def test_with_guesses_wanting_three_times_the_quota(attempt, new_hub, star
 
 @pytest.mark.parametrize("cancellable", [True, False])
 async def test_no_call_of_a_run_that_has_its_seat_waits(attempt, new_hub, start_sim, monkeypatch, cancellable):
-    monkeypatch.setattr(session, "_SEAT_SECONDS", math.inf)  # With no guess out yet, that is only the machine's speed.
+    monkeypatch.setattr(claims, "_SEAT_SECONDS", math.inf)  # With no guess out yet, that is only the machine's speed.
     sim = start_sim(quota=9, hang_up="at-once" if cancellable else "never", latency={"ask": (0.1, 0.5, 0.03, 0.3)})
     hub = new_hub(Limit(9, cancellable=cancellable))
 
@@ -181,16 +181,14 @@ async def test_with_a_quota_of_one_the_next_call_is_admitted(attempt, new_hub, s
         assert first.arrived["a"][0].failure.kind == "read_timeout"
 
 
-async def test_a_silent_runner_loses_its_guesses_until_it_is_heard_again(attempt, new_hub, start_sim):
+async def test_a_silent_runner_gets_no_slot_for_its_guesses_until_it_is_heard_again(attempt, new_hub, start_sim):
     sim = start_sim()
-    sim.script(["hold"] * 3)
     script = await attempt(new_hub(Limit(8, cancellable=True)), sim.url)
-    script.need("needed")
+    script.session.counterpart.claims.mute(True)
     script.guess("a", "b")
-    await until(lambda: sim.stats()["in_flight"] == 3)
-    script.session.mute(True)
-    await until(lambda: sim.stats()["in_flight"] == 1)
-    script.session.mute(False)
+    await script.get("needed")
+    assert len(sim.log()) == 1
+    script.session.counterpart.claims.mute(False)
     await script.result("b")
 
 

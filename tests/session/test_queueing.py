@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from support.waiting import until
 
-from lookahead.calls import hosts
 from lookahead.calls.queueing import Answer, Queueing
+from lookahead.calls.scopes import host_of
 
 
 def burst(latencies, width=10**6):
@@ -50,10 +50,10 @@ def test_calls_that_are_slow_with_nothing_ahead_end_the_suspicion():
     assert width_seen([*burst([1.0] * 60, 2), Answer(10.0, 0, False)]) is None
 
 
-async def test_a_host_that_queues_gets_few_guesses_and_they_are_drained(attempt, new_hub, start_sim, monkeypatch):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(hosts, "time", clock)
+async def test_a_host_that_queues_gets_few_guesses_and_they_are_drained(attempt, new_hub, start_sim):
+    clock = SimpleNamespace(now=0.0)
     sim, hub = start_sim(), new_hub()
+    (host := hub.host(host_of(sim.url)))._now = lambda: clock.now
     script = await attempt(hub, sim.url)
     script.earn(48)  # Or the limit on waste, which goes by the real clock, could hold guesses back too.
 
@@ -74,10 +74,10 @@ async def test_a_host_that_queues_gets_few_guesses_and_they_are_drained(attempt,
     await call("alone", 1, [])
     for turn in range(3):
         await call(f"behind{turn}", 5, [f"wrong{turn}-{number}" for number in range(12)])
-    gate = hub.host(sim.url).gate
+    gate = host.gate
     sim.script(["hold"] * 12)
     script.guess(*(guesses := [f"late{number}" for number in range(12)]))
-    await until(lambda: gate.demand().guessing)
+    await until(lambda: any(flight.started for flight in script.session.flights))
     assert gate.demand().guessing == 2
     script.drop(*guesses)
-    assert [state for _, _, state in gate.holders()] == ["draining"] * 2
+    await until(lambda: [state for _, _, state in gate.holders()] == ["draining"] * 2)

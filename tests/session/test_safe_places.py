@@ -13,14 +13,15 @@ JOB = Job("bundle", "script.py", ("--limit=3", "row 1"), code="one", team="red")
 
 def next_run(history, job=JOB, variables=("KEY",)):
     places = SafePlaces()
-    places.program = history.places(job, variables)
+    places.lessons = history.places(job, variables)
+    places.lessons.watch(lambda known: setattr(places, "program", known))
     return places
 
 
 def taught(runs=3):
     history = History()
     for _ in range(runs):
-        next_run(history).program.note_safe(["line", "line", "line"])
+        next_run(history).lessons.note_safe(["line", "line", "line"])
     return history
 
 
@@ -47,12 +48,12 @@ def test_one_run_that_acts_on_a_stream_makes_its_line_unsafe_for_good_and_for_li
     history = taught(100)
     live = next_run(history)
     live.own = ("line",)
-    next_run(history).program.note_unsafe(["line"])
-    next_run(history).program.note_safe(["line"])
+    next_run(history).lessons.note_unsafe(["line"])
+    next_run(history).lessons.note_safe(["line"])
     assert "line" not in live and "line" not in next_run(history)
 
 
 def test_a_program_with_more_unsafe_lines_than_are_kept_starts_with_no_safe_one():
     history = taught()
-    next_run(history).program.note_unsafe([*map(str, range(1000)), "line"])
+    next_run(history).lessons.note_unsafe([*map(str, range(1000)), "line"])
     assert "line" not in next_run(history)

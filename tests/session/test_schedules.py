@@ -82,7 +82,7 @@ async def live(hub, run, rng):
             ahead = [later for later in keys[at + 1 : at + 6] if later.startswith("call")]
             script.guess(*ahead, f"wrong{at}", odds=rng.random(), timeout=2)
             script.drop(f"wrong{at - 1}", *rng.sample(ahead, min(len(ahead), rng.randint(0, 1))))
-            script.session.mute(rng.random() < 0.1)
+            script.session.counterpart.claims.mute(rng.random() < 0.1)
             script.need(key, effect=key.startswith("effect"), timeout=2)
             leaves = at % 7 == 3 and key.startswith("call")
             while not script.has(key) and time.monotonic() < dies_at and not (leaves and key in script.kept):
@@ -131,9 +131,9 @@ async def schedule(seed, limit):
     faults.cancel()
     assert all(count == 1 for (_, key), count in server.sent.items() if key.startswith("effect"))
     assert not (hub.sessions or hub.tasks or server.busy)
-    for gate in (hub.unlimited, hub.host("http://server").gate, *hub.gates.values()):
+    for gate in (hub.unlimited, hub.host("server").gate, *hub.gates.values()):
         assert not any(gate.demand()[:-1]) and not gate.quota.hold_guesses
-    assert hub.host("http://server").users == 0
+    assert hub.host("server").users == 0
 
 
 @pytest.mark.parametrize("limit", [None, Limit(1), Limit(6), Limit(6, cancellable=True)], ids=str)

@@ -3,21 +3,29 @@
 import asyncio
 import json
 import math
+import os
 import random
 import time
 from collections import deque
 from dataclasses import dataclass
 from itertools import count
 
+from lookahead.calls.counterpart import Counterpart
+from lookahead.calls.holdings import Holdings
 from lookahead.calls.hub import Hub
+from lookahead.calls.line import Leg, Line
 from lookahead.calls.session import Session
 from lookahead.calls.states import DONE, GUESSES, State
+from lookahead.core import wire
+from lookahead.core.forms import is_well_formed
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Head, Kept, Need, Part, Plan, Request
+from lookahead.core.orders import Counted, Recount
 from lookahead.quota.fairness import ANYONE
 
 CALL = Call("ask", "model", "script.py:1")
 WIRE = 0.003  # Each way, between any two parties.
 BEAT, HURRIED_BEAT = 0.5, 0.03
+AT_RUNNERS = bool(os.environ.get("SESSIONS_AT_RUNNERS"))  # For trying any of these tests across a network.
 
 
 @dataclass
@@ -133,10 +141,91 @@ class NoStore:
         return ()
 
 
+class Cable:
+    """Carries records one way, in order and as bytes. While it `is_held`, they wait."""
+
+    def __init__(self, deliver):
+        self._deliver, self._queue, self._loop = deliver, deque(), asyncio.get_running_loop()
+        self.is_held = self.is_cut = False
+        self.sent = []
+
+    def send(self, message):
+        self.sent.append(message)
+        self._queue.append((self._loop.time() + WIRE / 3, wire.pack(message)))
+        self._loop.call_later(WIRE / 3, self.flush)
+
+    def flush(self):
+        while self._queue and not (self.is_held or self.is_cut) and self._queue[0][0] <= self._loop.time() + 1e-6:
+            message = wire.unpack(self._queue.popleft()[1])
+            assert message is None or is_well_formed(message), message
+            self._deliver(message)
+
+
+class Connection:
+    """One script's stay with one gateway, on a link that beats."""
+
+    def __init__(self, runner, hub, line, run, epoch, owner, has_lasted=True):
+        self._hub, self._line, self.link, self.far = hub, line, runner.hub.holdings.open(), Line()
+        self.up, self.down = Cable(self._to_gateway), Cable(self._to_runner)
+        self.courier = hub.couriers.open(self.link.name, self.down.send)
+        if has_lasted:
+            self.courier._back_at = -math.inf
+        self.leg, self.far.leg = Leg(self.up.send, epoch, self.link.name), Leg(self.down.send, epoch, self.link.name)
+        self.counterpart = Counterpart(hub, self.far, run, epoch, owner)
+        self.counterpart.claims.open()
+        self._holdings = runner.hub.holdings
+        self._beating = runner.hub.watch(asyncio.create_task(self._beat()))
+
+    async def _beat(self):
+        while True:
+            await asyncio.sleep(BEAT)
+            self.up.send(None)
+            self.down.send(None)
+
+    def _to_gateway(self, message):
+        self.courier.note_word()
+        if type(message) is Counted:
+            self._hub.couriers.hear(message)
+        elif message is not None:
+            self.far.hear(message, is_late=self.far.leg is None)
+
+    def _to_runner(self, message):
+        self.link.note_word()
+        if type(message) is Recount:
+            self.up.send(self._holdings.count(message.link))
+        elif message is not None and self._line.leg is self.leg:
+            self._line.hear(message)
+
+    def hold(self, is_held):
+        for cable in self.up, self.down:
+            cable.is_held = is_held
+            cable.flush()
+
+    def release(self):
+        """The gateway lets go of the script, and the link stays."""
+        self.far.lose()
+        self.counterpart.detach()
+        self._line.lose()
+
+    def cut(self, is_dead=False):
+        self.up.is_cut = self.down.is_cut = True
+        self._beating.cancel()
+        self.link.close()
+        self.release()
+        self._hub.couriers.close(self.courier, lambda: is_dead)
+
+
+class Runner:
+    def __init__(self, provider, name):
+        self.hub = Hub(None, {})
+        self.hub.upstream, self.hub.holdings = provider, Holdings(name, "boot")
+
+
 class Fleet:
     """Gateways that hear each other's signals at each beat. Each has a fixed part of any limit."""
 
-    def __init__(self, provider, gateways=1, limit=None):
+    def __init__(self, provider, gateways=1, limit=None, at_runners=AT_RUNNERS):
+        self._provider, self.at_runners, self.runners = provider, at_runners, []
         self.hubs = [Hub(NoStore(), {"model": limit} if limit else {}) for _ in range(gateways)]
         self.spans, self._turns, self._hurried = [], count(), asyncio.Event()
         for hub in self.hubs:
@@ -159,10 +248,15 @@ class Fleet:
             waiter.cancel()
 
     def script(self, name, tokens=20, owner=ANYONE, max_waste=None):
-        return Script(self.hubs[next(self._turns) % len(self.hubs)], name, tokens, owner, max_waste)
+        hub = self.hubs[next(self._turns) % len(self.hubs)]
+        if self.at_runners:
+            self.runners.append(Runner(self._provider, f"runner{len(self.runners)}"))
+        return Script(hub, name, tokens, owner, max_waste, self.runners[-1] if self.at_runners else None)
 
     async def close(self):
         self._beating.cancel()
+        for runner in self.runners:
+            await runner.hub.close()
         for hub in self.hubs:
             await hub.close()
             assert not hub.counters["illegal_moves"]
@@ -187,10 +281,25 @@ def check_invariants(session):
 class Script:
     """A script whose shadow is never late. Its methods return the seconds that it took."""
 
-    def __init__(self, hub, name, tokens, owner, max_waste):
+    def __init__(self, hub, name, tokens, owner, max_waste, runner=None):
         self.name, self.tokens, self.errors, self._began = name, tokens, [], time.monotonic()
         self._last, self._kept, self._heard = {}, set(), asyncio.Event()
-        self.session = Session(hub, name, 1, self._hear, max_waste, owner=owner)
+        if not runner:
+            self.session = Session(hub, name, 1, self._hear, max_waste, owner=owner)
+            return
+        self._runner, self.connection = runner, Connection(runner, hub, line := Line(), name, 1, owner)
+        line.leg = self.connection.leg
+        self.session = Session(runner.hub, name, 1, self._hear, max_waste, owner=owner, line=line)
+        self.session.counterpart = self.connection.counterpart
+        self.session.slots.obey(hub.terms)
+
+    async def move_to(self, hub):
+        """Have a gateway adopt the script, which has lost its last."""
+        session, has_lasted = self.session, self.connection.link.is_open
+        self.connection = Connection(self._runner, hub, session.line, self.name, 1, session.owner, has_lasted)
+        session.counterpart = self.connection.counterpart
+        session.line.rejoin(self.connection.leg)
+        await session.counterpart.claims.take_seats(is_new=False)
 
     def _hear(self, message):
         if type(message) is Arrived:

@@ -29,7 +29,7 @@ def withheld_until(flight: Flight, needed_at: float) -> float:
     if not flight.may_meet_guesses:
         return until
     if time.monotonic() - flight.session.stream_failed_at < _WARY_SECONDS:
-        return max(until, flight.started + min(2 * flight.facts.typical, _LONGEST))
+        return max(until, flight.started + min(2 * flight.session.slots.typical(flight.where), _LONGEST))
     if not any(part.data for part in flight.held):  # A refusal may come as the first event.
         return max(until, flight.started + MOMENT)
     return until

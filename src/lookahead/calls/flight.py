@@ -281,10 +281,10 @@ class Flight(Try):
         self.session.hub.bulk.release(self)
         if self._judging:
             self._judging.cancel()
-        may_be_queued = bool(self.host and self.guess and (self._is_overdue or self.facts.host_queues))
+        may_be_queued = bool(self.host and self.guess and (self._is_overdue or self._slots.latest(self.where).host_queues))
         if self.ended:
             self._write_off()
-        elif not self.started:
+        elif self.ended_at or not self.started:
             self.end()
         elif not self.by_node and fate == "preempted":
             self.session.revoked[self.key] = self
@@ -315,7 +315,7 @@ class Flight(Try):
             self._cut_off = asyncio.get_running_loop().call_later(max(0.0, seconds), self.hang_up)
 
     def _longest(self) -> float:
-        return max(self._slots.longest_call, 1.5 * self.facts.longest)
+        return max(self._slots.longest_call, 1.5 * self._slots.latest(self.where).longest)
 
     # Its provider, and the other guesses there.
 
@@ -330,7 +330,7 @@ class Flight(Try):
     @property
     def may_meet_guesses(self) -> bool:
         """Whether its gate has lately had any."""
-        return self.began_early or self.facts.has_guessed or self.was_among_guesses
+        return self.began_early or self._slots.latest(self.where).has_guessed or self.was_among_guesses
 
     def _note_own_company(self) -> None:
         self._had_own_company = not (self.guess or self.effect) and self.was_beside_own_guesses
@@ -375,6 +375,7 @@ class Flight(Try):
 
     def _learn(self, facts: Scene) -> None:
         self.facts = facts
+        self._slots.note_scene(self.where, facts)
         if not self.ended:
             self.was_among_guesses |= facts.was_among_guesses
             self.crowd = max(self.crowd, facts.crowd, self.was_among_guesses)
@@ -502,6 +503,8 @@ class Flight(Try):
                 continue
             if self._watchdog:
                 self._watchdog.suspend()
+            if part.last and then == self._pass_on:  # The provider's controller counts on hearing of its end at once.
+                self._settle(*self._note_ending(part))
             confers = may_be_load(part) and not self.began_early
             self._judging = self.session.hub.watch(asyncio.create_task(self.consult(confers)))
             self._judging.add_done_callback(functools.partial(self._judged, part, then))
@@ -574,27 +577,41 @@ class Flight(Try):
 
     def land(self, last: Part) -> None:
         """End with this part."""
+        self.end(*self._note_ending(last))
+
+    def _note_ending(self, last: Part) -> tuple[bool, bool]:
+        """Return whether this last part means a hang-up, and whether an answer."""
         self.is_whole = not last.failure
-        has_failed = self.verdict is not Verdict.FINE or self.has_odd_ending
         if (self.effect or self.began_as_stream) and not self.ended:
-            self._is_counted = has_failed or not self.is_error
+            self._is_counted = self.verdict is not Verdict.FINE or not self.is_error
         if self.is_stream and self.is_success:
             self.session.ends_streams_well[self.scope] = True
-        timed_out = last.failure is not None and last.failure.kind in ("read_timeout", "too_large")
-        self.end(hung_up=timed_out, answered=not self.is_error)
+        return last.failure is not None and last.failure.kind in ("read_timeout", "too_large"), not self.is_error
 
     def end(self, hung_up: bool = False, answered: bool = False, unused: bool = False) -> None:
-        """Give the slot back."""
         if self.ended:
             return
+        self._settle(hung_up, answered, unused)
         self.move(Stage.ENDED)
-        self.ended_at = self._clock.time()
         self._inbox.clear()
         for pending in self._judging, self._looking, self._cut_off:
             if pending:
                 pending.cancel()
         if self._watchdog:
             self._watchdog.close()
+        if self.guess:
+            self.session.waste(self.call.quota).closed(self)
+        if self.owner is None:
+            self._write_off()
+        self.session.landed(self)
+
+    def _settle(self, hung_up: bool, answered: bool, unused: bool = False) -> None:
+        """Work out its bill and give its slot back, unless that has been done."""
+        if self.ended_at:
+            return
+        self.ended_at = self._clock.time()
+        if answered:
+            self._slots.note_answer(self.where, self._age)
         if answered and self.order:
             self._tariff.answered(self.order, self.reader.tokens, self.reader.written)
         # A server bills for a call that it has taken, even if its client hangs up or stops waiting.
@@ -602,11 +619,6 @@ class Flight(Try):
         is_unsent = self._is_unsent or not self.started
         self.is_billed = (answered or was_taken or self.reader.tokens > 0) and not (is_unsent or self.is_free)
         self._give_back(self._account(hung_up, answered, unused or not self.started))
-        if self.guess:
-            self.session.waste(self.call.quota).closed(self)
-        if self.owner is None:
-            self._write_off()
-        self.session.landed(self)
 
     def _give_back(self, end: End) -> None:
         """The slot stays taken for as long as a relay may have the connection."""
@@ -652,7 +664,7 @@ class Flight(Try):
         if self.only_listens:
             return _NOTICE_SECONDS * self.by_node
         if self.has_begun and not self.by_node:
-            return max(0.0, self.facts.longest - self._age)
+            return max(0.0, self._slots.latest(self.where).longest - self._age)
         timeout = self.shape and self.shape.read_timeout
         if timeout and self.verdict is Verdict.TIMED_OUT:
             return max(0.0, _patience(timeout) - self._age)

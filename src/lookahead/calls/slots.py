@@ -27,6 +27,7 @@ _numbers = itertools.count()
 _NOTICED_SECONDS = 0.25  # A shorter wait for the budget is only for the store's next grant.
 _CATCH_UP_SECONDS = 0.1
 _MOST_UNSETTLED = 1024
+_NO_SCENE = Scene()
 
 
 class Clock(Protocol):
@@ -53,7 +54,7 @@ class Ticket:
         self.name = ""  # As in `orders.try_name`, once it has a slot on a cluster.
         self.is_granted = self.has_moved = False
         self.is_revocable = False  # The script has reached it, but its gateway may have a relay hang up on it still.
-        self.facts, self.wants_signs = Scene(), False
+        self.wants_signs = False
         self.counters: Counters | None = None
         self._slots, self._asked_at, self._granted_at = slots, slots.clock.monotonic(), 0.0
         self._legs: list[Leg] = []  # Those that know of it. The first has its slot.
@@ -70,7 +71,7 @@ class Ticket:
             self.tell(bookings.Rank(self.number, odds))
 
     def promote(self, is_cancellable: bool) -> None:
-        self.is_revocable = is_cancellable and bool(self.ask.relay)
+        self.is_revocable = is_cancellable and bool(self.ask.relay and self.bearer)
         self.ask = self.ask._replace(odds=None)
         self.tell(bookings.Promote(self.number))
 
@@ -122,7 +123,7 @@ class Ticket:
         self.counters = grant.counters
         if self.is_granted or not self.bearer:
             return
-        self.is_granted, self.facts, self.wants_signs = True, grant.facts, grant.wants_signs
+        self.is_granted, self.wants_signs = True, grant.wants_signs
         self._link, self._granted_at = link, self._slots.clock.monotonic()
         self.name = link.name and orders.try_name(link.name, self.number)
         link.held[self.number] = run, self.ask.where.quota
@@ -139,6 +140,8 @@ class Slots:
         self._limits: dict[str, Limit | None] = {}
         self._tickets: dict[int, Ticket] = {}
         self._link = holdings.link(line.leg.link) if line.leg else None  # Of its latest leg.
+        self._scenes: dict[str, Scene] = {}  # The latest word on each gate.
+        self._answers: dict[str, float] = {}  # The seconds of the run's own latest answer at each.
         self._pauses: Counter[str] = Counter()  # By host.
         self._unsettled: deque[tuple[Ask, End]] = deque(maxlen=_MOST_UNSETTLED)  # Bills that may not have arrived.
         self._unfunded_since: float | None = None
@@ -170,6 +173,21 @@ class Slots:
     def awaits_funds(self) -> bool:
         """While a needed call waits for the budget, the script's own timeouts and its time limit stand still."""
         return self._unfunded_since is not None
+
+    def latest(self, where: Where) -> Scene:
+        """Return the last that the gateway has said of any of the run's tries at this gate."""
+        return self._scenes.get(where.gate, _NO_SCENE)
+
+    def typical(self, where: Where) -> float:
+        """Return the seconds of a call at this gate. The run may have had answers since the gateway's last word."""
+        return self._answers.get(where.gate) or self.latest(where).typical
+
+    def note_scene(self, where: Where, scene: Scene) -> None:
+        self._scenes[where.gate] = scene
+        self._answers.pop(where.gate, None)
+
+    def note_answer(self, where: Where, seconds: float) -> None:
+        self._answers[where.gate] = max(seconds, self.latest(where).typical)
 
     def was_away(self, seconds: float) -> bool:
         return self._link is None or self._link.was_away(seconds)
