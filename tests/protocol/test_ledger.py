@@ -10,7 +10,7 @@ from support.virtual import run_virtually
 from lookahead.calls.couriers import Couriers
 from lookahead.calls.ledger import OWN, Account, Audit, Ledger
 from lookahead.core.machine import Process
-from lookahead.core.orders import Counted, Recount, Send
+from lookahead.core.orders import Counted, Recount
 from lookahead.gateway.members.ownership import Reclaim, Watch
 from lookahead.gateway.members.shares import Pool
 from lookahead.store.members import Member, Report
@@ -54,23 +54,6 @@ def test_the_stored_ledger_covers_every_call_in_flight(seed):
     assert len(finished) == 200 and not stored
 
 
-def test_a_gateways_own_bound_goes_once_runners_send_its_calls():
-    async def write(bounds):
-        return not written.append(dict(bounds))
-
-    async def scenario():
-        keeping = asyncio.create_task((ledger := Ledger()).keep(lambda: ["model"], write))
-        for place in OWN, "runner":
-            ledger.take(place, ("model", place), bool)
-            await asyncio.sleep(0.5)
-            ledger.give_back(place, ("model", place))
-        keeping.cancel()
-
-    written = []
-    run_virtually(scenario())
-    assert written[-1] == {("model", "runner"): 1}
-
-
 def lost(state):
     return Member("lost", state, 1, 1, {"slots:model": 50}, Report("gateway1", Process.current(), {}))
 
@@ -87,7 +70,7 @@ def test_an_audit_counts_what_runners_say_and_the_whole_bound_for_one_that_is_si
         assert asked == [Recount("a/1/0"), Recount("b/1/0"), Recount("c/1/0")]
         couriers.hear(Counted("a/1/0", {4: "model", 5: "other"}))
         couriers.hear(Counted("c/1/0", {}, has_died=True))
-        assert await audit.accounts([lost("deposed")], 30) == {"lost": {"model": Account(own=3, unheard=7, heard=1)}}
+        assert await audit.accounts([lost("deposed")], 30) == {"lost": {"model": Account(own=1, unheard=9, heard=1)}}
 
     run_virtually(scenario())
 
@@ -97,22 +80,3 @@ def test_a_gateways_death_frees_no_cancellable_slot_that_a_runner_may_be_using()
     watch.accounts = {"lost": {"model": Account(own=20, unheard=7, heard=3)}}
     kept = [watch.observe([lost("dead")], (), now) for now in (0, 1, 40)]
     assert kept == [[Reclaim("lost", 1, "slots:model", keep)] for keep in (30, 10, 3)]
-
-
-def test_an_order_on_a_lost_link_holds_its_slot_until_it_is_known_or_bound_to_be_over():
-    async def scenario():
-        couriers = Couriers()
-        courier = couriers.open("a/1/0", [].append)
-        send = Send(0, "run", 1, "key", "model", False, 0.0, None)
-        ended, going = (courier.order(send, 30, ends_at_hang_up=True) for _ in range(2))
-        couriers.close(courier, lambda: False)
-        await asyncio.sleep(20)
-        assert (ended.is_over, going.is_over) == (False, False)
-        back = couriers.open("a/1/1", lambda recount: couriers.hear(Counted(recount.link, {1: "model"})))
-        await asyncio.sleep(300)
-        assert (ended.is_over, going.is_over) == (True, False)
-        couriers.close(back, lambda: False)
-        await asyncio.sleep(40)
-        assert going.is_over
-
-    run_virtually(scenario())

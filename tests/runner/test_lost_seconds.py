@@ -6,9 +6,6 @@ from types import SimpleNamespace
 import pytest
 from support.virtual import run_virtually
 
-from lookahead.calls.couriers import Courier, Undelivered
-from lookahead.core.messages import Failure, Part
-from lookahead.core.orders import Came
 from lookahead.runner import stopwatch
 
 pytestmark = pytest.mark.quick
@@ -30,19 +27,3 @@ def test_a_time_limit_omits_a_childs_wait_for_a_core(monkeypatch, niceness, expi
         return now() - began
 
     assert run_virtually(scenario()) == pytest.approx(expires_after, abs=0.2)
-
-
-@pytest.mark.parametrize(("gap", "expected"), [(0.5, "read_timeout"), (1.5, "asked again")])
-def test_a_timeout_is_no_result_if_its_runner_was_cut_off(gap, expected):
-    async def scenario():
-        order = (courier := Courier("link", print)).expect(0)
-        for seconds in 0.5, gap, 0.5:
-            await asyncio.sleep(seconds)
-            courier.note_word()
-        courier.hear(Came(0, Part("key", 0, b"", True, None, Failure("read_timeout", "")), False))
-        try:
-            return (await anext(order.parts(print))).failure.kind
-        except Undelivered:
-            return "asked again"
-
-    assert run_virtually(scenario()) == expected

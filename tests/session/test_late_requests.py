@@ -4,7 +4,6 @@ import asyncio
 import time
 
 import pytest
-from lookahead.runner.sender import Line
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 

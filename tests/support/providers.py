@@ -18,6 +18,7 @@ from lookahead.calls.session import Session
 from lookahead.calls.states import DONE, GUESSES, State
 from lookahead.core import wire
 from lookahead.core.forms import is_well_formed
+from lookahead.core.handover import Adopt
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Head, Kept, Need, Part, Plan, Request
 from lookahead.core.orders import Counted, Recount
 from lookahead.quota.fairness import ANYONE
@@ -89,7 +90,9 @@ class Provider:
 
     states_length = True  # Of a large answer.
 
-    async def send(self, key, request, *_, leaving=bool, **__):
+    async def send(self, key, request, *_, leaving=bool, wanted=None, **__):
+        if wanted:
+            await wanted()
         leaving()
         await asyncio.sleep(WIRE * self._dice.uniform(0.5, 1.5))
         self.log.append(arrival := Arrival(key, now := time.monotonic(), len(request.body) // 4))
@@ -299,6 +302,7 @@ class Script:
         self.connection = Connection(self._runner, hub, session.line, self.name, 1, session.owner, has_lasted)
         session.counterpart = self.connection.counterpart
         session.line.rejoin(self.connection.leg)
+        session.recorder.send_again(Adopt(self.name, 1, 1, 0, b"", (0, 0)))
         await session.counterpart.claims.take_seats(is_new=False)
 
     def _hear(self, message):

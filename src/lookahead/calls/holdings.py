@@ -34,6 +34,13 @@ class Link:
         now = self._now()
         return not self.is_open or self._back_at >= now - seconds or now - self._heard_at > _GAP_SECONDS
 
+    def give_back(self, number: int, rest: float) -> None:
+        """Note a try's end. Its server may work on for `rest` seconds, and its gateway may never hear of that."""
+        _, quota = self.held.pop(number)
+        if rest and self.name:
+            self.held[number] = "", quota
+            asyncio.get_running_loop().call_later(rest, self.held.pop, number)
+
     def close(self) -> None:
         self.is_open = False
 
@@ -62,4 +69,4 @@ class Holdings:
 
     def awaited_runs(self) -> set[str]:
         """Return the runs that have a try whose end some gateway is waiting for."""
-        return {run for link in self._links.values() if link.is_open for run, _ in link.held.values()}
+        return {run for link in self._links.values() if link.is_open for run, _ in link.held.values() if run}

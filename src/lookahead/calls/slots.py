@@ -96,10 +96,8 @@ class Ticket:
         self.tell(end := end._replace(is_shared=self.has_moved or is_unheard))
         self.bearer, self.is_revocable = None, False
         self._slots.ended(self, end if is_unheard and end.bill else None)
-        if self._link and end.rest and self._link.was_away(0.0):  # Whoever counts its slots must count this too.
-            asyncio.get_running_loop().call_later(end.rest, self._link.held.pop, self.number, None)
-        elif self._link:
-            self._link.held.pop(self.number, None)
+        if self._link:
+            self._link.give_back(self.number, end.rest)
 
     # From `Slots`.
 
