@@ -1,6 +1,6 @@
 """Seeded schedules in which a live script moves between gateways that die, are cut off, drain or are deposed.
 
-The agent, its uplink and sender, and the gateways' attempts and sessions are the real ones, on a virtual clock.
+The agent, the runner's links, attempt and session, and the gateways' attempts are the real ones, on a virtual clock.
 The test is the script, its shadow, the network, the server and the store.
 """
 
@@ -8,6 +8,7 @@ import asyncio
 import random
 from collections import Counter, defaultdict
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from support.attempts import MemoryStore
@@ -15,9 +16,10 @@ from support.stand_in_runner import JOB
 from support.virtual import run_virtually
 
 from lookahead.agent.relay import Agent
+from lookahead.calls import recorder
 from lookahead.calls.couriers import Couriers
+from lookahead.calls.holdings import Holdings
 from lookahead.calls.hub import Hub
-from lookahead.core.handover import Adopt, Release
 from lookahead.core.messages import (
     Awaited,
     Call,
@@ -38,28 +40,22 @@ from lookahead.core.messages import (
     Trail,
     TrailKept,
 )
-from lookahead.core.nodes import Assign, Envelope, Revoke, Unsent
-from lookahead.core.orders import Counted, Landed, Recount, Send, Steer
+from lookahead.core.nodes import Assign, Envelope
+from lookahead.core.orders import Counted
 from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
 from lookahead.quota.limit import Limit
-from lookahead.runner import backlog
-from lookahead.runner.sender import Line
-from lookahead.runner.uplink import Uplink
-from lookahead.store.base import Batch, Kind, Row
+from lookahead.runner import attempt as at_runner
+from lookahead.runner.links import Link, Links
+from lookahead.store.base import Kind
 from lookahead.store.queue import Claim, Crashes
-from lookahead.store.record import part_row
 
 CALL = Call("ask", "model", "script.py:1")
-REQUEST = Request("POST", "http://server/v1/chat/completions", (), b"")  # A runner may always send this.
+REQUEST = Request("POST", "http://server/v1/chat/completions", (), b"")
 EFFECT = REQUEST._replace(url="http://tools/")
-FAULT_SECONDS = 2000  # A script must end amid the faults, unless it has to park and no gateway lasts for the 3 s wait.
+FAULT_SECONDS = 2000  # A script must end amid the faults.
 STEPS = ["read"] * 5 + ["stream", "left", "effect", "own read", "own effect", "slot"]
-
-
-class Stopped(Exception):
-    """The run has parked, or its script has to start again."""
 
 
 class Server:
@@ -99,53 +95,45 @@ class Wire:
 
 
 class World:
-    def __init__(self, seed, runner_sends):
-        self.runner_sends, self.couriers, self.lines = runner_sends, Couriers(), []
-        self.was_alone = self.could_park = False
+    def __init__(self, seed, is_cancellable, may_go_back):
+        self.is_cancellable, self.may_go_back, self.couriers = is_cancellable, may_go_back, Couriers()
         self.rng = rng = random.Random(seed)
-        self.store, self.server, self.hubs, self.wires = MemoryStore(), Server(rng), [], []
+        self.store, self.server, self.hubs = MemoryStore(), Server(rng), []
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
-        self.uplink, self.stopped, self.counters = None, asyncio.get_running_loop().create_future(), Counter()
-        self.agent = Agent(self.to_script, lambda message: self.uplink.from_script(message), sequential=True)
+        self.counters = Counter()
+        self.links, self.home = Links(Holdings("disk", "b")), Hub(None, {})
+        self.home.upstream, self.home.holdings = self.server, self.links.holdings
+        self.agent = Agent(self.to_script, lambda message: self.attempt._to_session(message), sequential=True)
 
     # Gateways.
 
     def new_hub(self):
-        self.hubs.append(hub := Hub(self.store, {"model": Limit(8, cancellable=not self.runner_sends)}))
-        hub.upstream, hub.counters = self.server, self.counters
+        self.hubs.append(hub := Hub(self.store, {"model": Limit(8, cancellable=self.is_cancellable)}))
+        hub.counters = self.counters
         return hub
-
-    async def orphan(self, key, epoch):
-        attempt = self.latest[0]
-        await asyncio.sleep(3)
-        is_owner = attempt is self.latest[0] and not attempt.session.detached
-        self.could_park |= is_owner and asyncio.get_running_loop().time() < FAULT_SECONDS
 
     async def host(self, hub):
         self.store.epochs["run"] += 1
         witness = Witness(Program(), Crashes())
-        attempt = Attempt(hub, Claim("run", self.store.epochs["run"], JOB, {}, Crashes()), self.orphan, witness)
-        runner = SimpleNamespace(name="r", boot="b", home=((), ""), local=False, silent=False, guests={})
+        attempt = Attempt(hub, Claim("run", self.store.epochs["run"], JOB, {}, Crashes()), AsyncMock(), witness)
+        runner = SimpleNamespace(name="r", boot="b", home=((), ""), local=True, silent=False, guests={}, leavers={})
         runner.entrust = runner.allow_folder = lambda *_: None
 
         def to_gateway(sent):
             if type(sent) is Counted:
                 self.couriers.hear(sent)
-            elif type(sent) is not Envelope:
-                runner.courier.hear(sent)
-            elif "run" in runner.guests:
+            elif type(sent) is Envelope and (runner.guests or runner.leavers):
                 attempt.hear(sent.epoch, sent.message)
 
         up = Wire(self.rng, to_gateway)
-        self.lines.append(line := Line(f"disk/b/{len(self.lines)}", up.send, self.server))
-        runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, line))
-        runner.courier = self.courier = self.couriers.open(line.name, down.send) if self.runner_sends else None
-        self.latest = attempt, up, down
-        self.wires += up, down
-        record = await attempt.session.open()
+        self.links.open.add(link := Link(SimpleNamespace(send=up.send, heard=0, abort=up.cut), self.links.holdings.open()))
+        runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, link))
+        runner.courier = self.couriers.open(link.slots.name, down.send)
+        self.latest = attempt, up, down, link, runner.courier
+        record = await attempt.read_record()
         if not record.places:
-            attempt.start(runner, record, {})
-            return await attempt.session.flushed()
+            attempt.start(runner, record, (), {}, True)
+            return await attempt.scribe.flushed()
         assert await attempt.adopt(SimpleNamespace(find=lambda *_: asyncio.sleep(0, runner)), record)
 
     async def upset(self):
@@ -155,91 +143,68 @@ class World:
             if rng.random() < 0.3:
                 self.store.open.clear()
                 await asyncio.sleep(rng.uniform(0, 0.7))
-            (attempt, up, down), how = self.latest, rng.choice(["death", "cut", "drain", "deposed", "back"])
+            (attempt, up, down, link, courier), how = self.latest, rng.choice(["death", "cut", "drain", "deposed", "back"])
             if how == "death":
                 hub.saver.close()
             self.store.open.set()
             if how == "drain":
-                while not attempt.session.detached:
-                    attempt.hand_over(alone=(is_alone := rng.random() < 0.2))
-                    self.was_alone |= is_alone  # The last gateway drops its guesses.
+                is_alone = rng.random() < 0.3
+                while not (attempt.is_stopped or self.store.endings):
+                    attempt.hand_over(alone=is_alone)
                     await asyncio.sleep(0.05)
-                await attempt.answered()
+                await attempt.scribe.flushed()
             elif how != "deposed":
                 up.cut(), down.cut()
                 await asyncio.sleep(0.001)
-                self.release()
+                self.links.close(link)
                 attempt.lose(None, "it hung up", False)
-                self.lines[-1].close()
-                if self.courier:
-                    self.couriers.close(self.courier, lambda: False)
+                self.couriers.close(courier, lambda: False)
                 await (hub.close() if how == "death" else asyncio.sleep(0))
+            await asyncio.sleep(rng.choice([0.01, 0.1, 1]))
             if self.store.endings:
                 return
-            await asyncio.sleep(rng.choice([0, 0.1, 1]))
+            if how == "death" and self.may_go_back:
+                self.go_back()
             hub = hub if how == "back" else self.new_hub()
             await self.host(hub)
 
+    def go_back(self):
+        """Lose the latest rows, as a restore does."""
+        rows = self.store.saved["run"]
+        for name in list(rows)[-self.rng.randint(1, 6) :]:
+            if name[0] != Kind.PLACE:
+                del rows[name]
+                self.counters["rows_lost"] += 1
+
     # The runner.
 
-    def to_runner(self, message, line):
-        kind, send = type(message), line.send
-        if kind is Send:
-            if not self.uplink.carry_out(message, line):
-                send(Landed(message.number))
-        elif kind is Steer:
-            line.steer(message)
-        elif kind is Recount:
-            [asked] = [each for each in self.lines if each.name == message.link]
-            send(Counted(asked.name, dict.fromkeys(asked.granted, "model")))
-        elif kind is Assign:
-            self.uplink = Uplink(message, send, self.agent.from_gateway)
-        elif kind is Adopt:
-            assert self.uplink.may_join(message)
-            self.release()
-            self.uplink.join(message, send, line)
-        elif message.epoch != self.uplink.epoch or not self.uplink.attached:
-            return
-        elif kind is Envelope:
-            self.uplink.from_gateway(message.message)
-        elif kind is Release:
-            self.release()
-        elif kind is Revoke and not self.stopped.done():
-            self.stopped.set_result(message)
-
-    def release(self):
-        if self.uplink.attached:
-            self.uplink.detach()
-            for news in self.uplink.doubts():
-                unsent = type(news) is Unsent
-                rows = [Row(Kind.UNSENT, *news[1:], b"")] if unsent else [part_row(p, True) for p in news.parts]
-                self.saving = asyncio.create_task(self.store.write([Batch("run", 0, rows)]))
+    def to_runner(self, message, link):
+        if not self.links.receive(link, message):
+            assert type(message) is Assign
+            send, name = link.channel.send, link.slots.name
+            self.attempt = at_runner.Attempt(self.home, message, send, self.links.deliver, {}, (), name)
+            self.attempt._agent, self.attempt._process, self.attempt._kill = self.agent, object(), lambda: None
+            self.links.hold(link, self.attempt)
 
     def to_script(self, message):
-        if type(message) is Park:
-            self.stopped.done() or self.stopped.set_result(message)
-        elif type(message) not in (Awaited, Early):
+        assert type(message) is not Park
+        if type(message) not in (Awaited, Early):
             self.inbox["" if type(message) is TrailKept else message.key].put_nowait(message)
 
     # The script.
 
     async def hear(self, key):
-        hearing = asyncio.create_task(self.inbox[key].get())
-        await asyncio.wait([hearing, self.stopped], return_when=asyncio.FIRST_COMPLETED)
-        if self.stopped.done():
-            hearing.cancel()
-            raise Stopped(key)
-        return hearing.result()
+        return await self.inbox[key].get()
 
     async def note(self, text):
         awaited, tell = self.rng.random() < 0.3, self.agent.from_script
         tell(Trail(len(self.trail), (text, text + b"'"), awaited))
         self.trail += text, text + b"'"
-        self.uplink.from_script(Output(1, len(self.printed), text))
+        self.attempt._to_session(Output(1, len(self.printed), text))
         self.printed += text
         while awaited and (await self.hear("")).length < len(self.trail):
             pass
-        assert not awaited or self.store.record("run").trail == self.trail
+        assert not awaited or self.may_go_back or self.store.record("run").trail == self.trail
 
     async def call(self, key):
         tell, is_own = self.agent.from_script, key.startswith(("own", "slot"))
@@ -254,7 +219,7 @@ class World:
                 while await self.hear(key) != Kept(key, part.number):
                     pass
             seen.append(part if is_own else await self.hear(key))
-            assert self.store.record("run").parts[key][: len(seen)] == seen
+            assert self.may_go_back or self.store.record("run").parts[key][: len(seen)] == seen
             assert len({part.data for part in seen}) == 1
         if not (seen and seen[-1].last):
             tell(Leave(key))
@@ -264,60 +229,56 @@ class World:
         for at, key in enumerate(keys):
             ahead = [later for later in keys[at + 1 : at + 4] if later.startswith(("read", "stream"))]
             add = (*self.rng.sample(ahead, len(ahead) // 2), f"wrong{at}")
-            self.uplink.from_shadow(Plan(tuple(Guess(k, CALL, REQUEST, 1.0) for k in add), {}, (f"wrong{at - 1}",)))
+            self.attempt.uplink.from_shadow(Plan(tuple(Guess(k, CALL, REQUEST, 1.0) for k in add), {}, (f"wrong{at - 1}",)))
             await self.note(key.encode())
             await self.call(key)
-        self.agent.from_script(Exit(0, {}))
+        self.attempt._conclude(Exit(0, {}))
         while not self.store.endings:
             await asyncio.sleep(0.1)
 
 
-async def schedule(seed, runner_sends=False):
-    world, errors = World(seed, runner_sends), []
+async def schedule(seed, is_cancellable, may_go_back):
+    world, errors = World(seed, is_cancellable, may_go_back), []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
     await world.host(world.new_hub())
     await asyncio.sleep(0.1)
-    faults = asyncio.create_task(world.upset())
-    try:
-        async with asyncio.timeout(FAULT_SECONDS + 30):
-            await world.script()
-    except Stopped as stop:
-        [key], why = stop.args, world.stopped.result()
-        if type(why) is Park:
-            assert why.key == key and key.startswith("effect") and not world.store.record("run").whole(key)
-        else:
-            assert key.startswith(("stream", "left")) and (world.seen[key] or world.inbox[key].qsize())
-        end = type(why).__name__
-    else:
-        record, end = world.store.record("run"), "finished"
-        assert (record.trail, record.output[1]) == (world.trail, world.printed)
-        assert all(record.parts.get(key, [])[: len(seen)] == seen for key, seen in world.seen.items())
-    now = asyncio.get_running_loop().time()
-    assert (now < FAULT_SECONDS or not world.could_park) if end == "Park" else now < 200
+    script, faults = asyncio.create_task(world.script()), asyncio.create_task(world.upset())
+    await asyncio.wait([script, faults], timeout=200, return_when=asyncio.FIRST_EXCEPTION)
     assert not faults.done() or faults.result() is None
+    script.result()
+    record = world.store.record("run")
+    assert (record.trail, record.output[1]) == (world.trail, world.printed)
+    assert all(record.parts.get(key, [])[: len(seen)] == seen for key, seen in world.seen.items())
+    assert all(record.whole(key) and key in record.intents for key in world.seen if "effect" in key)
     assert all(count == 1 for key, count in world.server.sent.items() if "effect" in key)
     assert not errors
     faults.cancel()
-    for hub in world.hubs:
+    for hub in (world.home, *world.hubs):
         await hub.close()
-    repeats = 0 if world.was_alone else sum(count - 1 for count in world.server.sent.values())
-    return Counter({end: 1, "moves": world.counters["scripts_adopted"], "repeats": repeats})
+    repeats = sum(count - 1 for count in world.server.sent.values())
+    return world.counters + Counter(repeats=repeats)
+
+
+def play(batch, caplog, is_cancellable=False, may_go_back=False):
+    caplog.set_level("ERROR")
+    seeds = range(60 * batch, 60 * batch + 60)
+    counts = sum((run_virtually(schedule(seed, is_cancellable, may_go_back)) for seed in seeds), Counter())
+    assert counts["scripts_adopted"] >= 300
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]
+    return counts
 
 
 @pytest.mark.parametrize("batch", range(4))
 def test_a_script_that_moves_sees_one_gateway_and_its_record_is_whole(batch, monkeypatch, caplog):
-    caplog.set_level("ERROR")
-    monkeypatch.setattr(backlog, "_MOST_MESSAGES", 5)
-    ends = sum((run_virtually(schedule(seed)) for seed in range(60 * batch, 60 * batch + 60)), Counter())
-    assert ends["finished"] >= 30 and ends["moves"] >= 300
-    assert not [record for record in caplog.records if record.levelname == "ERROR"]
+    monkeypatch.setattr(recorder, "_KEPT_BATCHES", 2)
+    play(batch, caplog, is_cancellable=True)
 
 
 @pytest.mark.parametrize("batch", range(4))
-def test_no_read_that_the_runner_sends_is_cut_or_asked_twice_by_a_move(batch, monkeypatch, caplog):
-    caplog.set_level("ERROR")
-    monkeypatch.setattr(backlog, "_MOST_MESSAGES", 5)
-    ends = sum((run_virtually(schedule(seed, True)) for seed in range(60 * batch, 60 * batch + 60)), Counter())
-    assert ends["finished"] >= 30 and ends["moves"] >= 300
-    assert (ends["Revoke"], ends["repeats"]) == (0, 0)
-    assert not [record for record in caplog.records if record.levelname == "ERROR"]
+def test_no_call_is_cut_or_asked_twice_by_a_move(batch, caplog):
+    assert play(batch, caplog)["repeats"] == 0
+
+
+@pytest.mark.parametrize("batch", range(2))
+def test_a_script_that_outlives_a_restore_saves_again_what_that_has_lost(batch, caplog):
+    assert play(batch, caplog, may_go_back=True)["rows_lost"] > 100
