@@ -126,7 +126,9 @@ class World:
                 attempt.hear(sent.epoch, sent.message)
 
         up = Wire(self.rng, to_gateway)
-        self.links.open.add(link := Link(SimpleNamespace(send=up.send, heard=0, abort=up.cut), self.links.holdings.open()))
+        self.links.open.add(
+            link := Link(SimpleNamespace(send=up.send, heard=0, abort=up.cut), self.links.holdings.open())
+        )
         runner.channel = down = Wire(self.rng, lambda message: self.to_runner(message, link))
         runner.courier = self.couriers.open(link.slots.name, down.send)
         self.latest = attempt, up, down, link, runner.courier
@@ -143,7 +145,10 @@ class World:
             if rng.random() < 0.3:
                 self.store.open.clear()
                 await asyncio.sleep(rng.uniform(0, 0.7))
-            (attempt, up, down, link, courier), how = self.latest, rng.choice(["death", "cut", "drain", "deposed", "back"])
+            (attempt, up, down, link, courier), how = (
+                self.latest,
+                rng.choice(["death", "cut", "drain", "deposed", "back"]),
+            )
             if how == "death":
                 hub.saver.close()
             self.store.open.set()
@@ -225,11 +230,13 @@ class World:
             tell(Leave(key))
 
     async def script(self):
-        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(14)]
+        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(18)]
         for at, key in enumerate(keys):
             ahead = [later for later in keys[at + 1 : at + 4] if later.startswith(("read", "stream"))]
             add = (*self.rng.sample(ahead, len(ahead) // 2), f"wrong{at}")
-            self.attempt.uplink.from_shadow(Plan(tuple(Guess(k, CALL, REQUEST, 1.0) for k in add), {}, (f"wrong{at - 1}",)))
+            self.attempt.uplink.from_shadow(
+                Plan(tuple(Guess(k, CALL, REQUEST, 1.0) for k in add), {}, (f"wrong{at - 1}",))
+            )
             await self.note(key.encode())
             await self.call(key)
         self.attempt._conclude(Exit(0, {}))

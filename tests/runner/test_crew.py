@@ -27,7 +27,14 @@ WAITS = """
 @pytest.mark.quick
 @pytest.mark.parametrize(
     ("effort", "processes", "cores", "load", "wants"),
-    [(0.6, 1, 64, 0.3, True), (0.4, 1, 64, 0.3, False), (0.9, 1, 64, 1.0, False), (0.9, 1, 7, 0.3, False), (0.9, 15, 64, 0.3, True), (0.9, 16, 64, 0.3, False)],
+    [
+        (0.6, 1, 64, 0.3, True),
+        (0.4, 1, 64, 0.3, False),
+        (0.9, 1, 64, 1.0, False),
+        (0.9, 1, 7, 0.3, False),
+        (0.9, 15, 64, 0.3, True),
+        (0.9, 16, 64, 0.3, False),
+    ],
 )
 def test_it_starts_another_only_while_all_are_busy_and_cores_are_idle(effort, processes, cores, load, wants):
     assert wants_another(effort, processes, cores, load) is wants

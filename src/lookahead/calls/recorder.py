@@ -245,15 +245,12 @@ class Recorder:
 
     def send_again(self, adopt: Adopt) -> None:
         """Send a new gateway what its record may lack. A restore can have cut that anywhere after its trail's end."""
-        while self._saved:
-            following = self._saved[1] if len(self._saved) > 1 else self._unsaved[0] if self._unsaved else None
-            end = following.start if following else self._extent
-            if end.trail >= adopt.trail or not _has_output(adopt, end):
-                break
-            self._saved.popleft()
         self.before_sending()
-        for batch in (*self._saved, *self._unsaved):
-            if batch is not self._open:
+        batches = [*self._saved, *self._unsaved]
+        ends = [*(batch.start for batch in batches[1:]), self._extent]
+        for place, batch in enumerate(batches):
+            is_there = place < len(self._saved) and ends[place].trail < adopt.trail and _has_output(adopt, ends[place])
+            if not (is_there or batch is self._open):
                 self._tell(batch)
 
     def turn_to(self, save_late: SaveLate) -> None:
