@@ -3,10 +3,10 @@
 Some APIs keep every answer unless they are told not to. Such a guess is sent as the script would send it, so that the
 script can retrieve it, follow it up or delete it. If the guess goes unused, it is read to its end and then deleted.
 
-A gateway sends such a guess itself, and saves its answer only once the script reaches it. So the loss of a runner
-leaves nothing behind, and no other gateway can use an answer that this one gives up.
+Its answer is saved only once the script reaches it. On a cluster a relay sends it, and keeps it until it is used or
+deleted. So the loss of a runner leaves nothing behind: see `gateway.runs.salvage`.
 
-From when its id is known, an answer is in a ledger that outlives the gateway (`store.debt`). Credentials are never
+From when its id is known, an answer is in a ledger that outlives the session (`store.debt`). Credentials are never
 saved, so what a crash or a refusal leaves is deleted when a run next asks that route with the same ones.
 """
 
@@ -15,30 +15,40 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import os
 import random
 from collections.abc import Coroutine
-from typing import Any
+from typing import Any, Protocol
 
+from lookahead.calls.debt_line import DebtLine
 from lookahead.calls.hub import Hub
-from lookahead.calls.stored_answers import TIMEOUT, IdFinder, creditor_of, deletion_of
+from lookahead.calls.line import Line
+from lookahead.calls.outlets import Outlet, Passage, Undelivered
+from lookahead.calls.recorder import Recorder
+from lookahead.calls.stored_answers import TIMEOUT, IdFinder, creditor_of, debt_name, deletion_of
 from lookahead.core.messages import Part, Request
-from lookahead.store.debt import Debt
+from lookahead.store.debt import Debt, Debts
 
 _log = logging.getLogger(__name__)
 _WAITS = 0.0, 0.2, 1.0  # Before each try. An answer may not be found in the moment after it has ended.
 _AT_ONCE = 16  # Deletions of what earlier runs have left.
-_LOOK_GAP = 1.0  # Between a gateway's looks at one creditor's debts, however many runs begin.
+
+
+class _Session(Protocol):
+    hub: Hub
+    attempt: tuple[str, int]
+    line: Line
+    outlet: Outlet
+    recorder: Recorder
 
 
 class Receipt:
     """Keeps the ledger up to date about one guess."""
 
-    def __init__(self, hub: Hub, attempt: tuple[str, int], key: str, request: Request) -> None:
+    def __init__(self, debts: Debts, attempt: tuple[str, int], key: str, request: Request) -> None:
         self.request = request._replace(body=b"")
         self.debt: Debt | None = None  # Once the id is known.
-        self.was_entered = False  # Another gateway may have read its entry, even if that has been removed since.
-        self._debts, self._attempt, self._key, self._finder = hub.debts, attempt, key, IdFinder()
+        self.passage: Passage | None = None  # That of its try.
+        self._debts, self._attempt, self._key, self._finder = debts, attempt, key, IdFinder()
         self._is_reached = self._is_unwanted = False
 
     def read(self, part: Part) -> None:
@@ -46,13 +56,14 @@ class Receipt:
         self._finder.read(part)
         if self._finder.id and not self.debt:
             creditor = creditor_of(self._attempt[0], self.request)
-            self.debt = Debt(os.urandom(16).hex(), creditor, *self._attempt, self._key, self._finder.id)
+            name = debt_name(*self._attempt, self._key, self._finder.id)
+            self.debt = Debt(name, creditor, *self._attempt, self._key, self._finder.id)
             self._enter()
 
     def reach(self) -> None:
         """Note that the script has reached the call."""
         self._is_reached = True
-        if self._debts and self.debt:
+        if self.debt:
             self._debts.remove(self.debt, is_used=True)
 
     def give_up(self) -> None:
@@ -61,16 +72,16 @@ class Receipt:
             self._enter()
 
     def _enter(self) -> None:
-        if self._debts and self.debt and (self._is_unwanted or not self._is_reached):
-            self.was_entered = True
+        if self.debt and (self._is_unwanted or not self._is_reached):
             self._debts.enter(self.debt, self._is_unwanted)
 
 
 class Leftovers:
-    """One attempt's unused guesses that are still at their provider."""
+    """One script's unused guesses that are still at their provider."""
 
-    def __init__(self, hub: Hub, attempt: tuple[str, int]) -> None:
-        self._hub, self._attempt = hub, attempt
+    def __init__(self, session: _Session) -> None:
+        self._session, self._hub, self._attempt = session, session.hub, session.attempt
+        self._debts = DebtLine(session.line)
         self._open: set[object] = set()  # Guesses that are being read to their end, and deletions.
         self._none_left = asyncio.Event()
         self._creditors: set[str] = set()
@@ -79,7 +90,7 @@ class Leftovers:
         return bool(self._open)
 
     def receipt(self, key: str, request: Request) -> Receipt:
-        return Receipt(self._hub, self._attempt, key, request)
+        return Receipt(self._debts, self._attempt, key, request)
 
     def expect(self, receipt: Receipt) -> None:
         """Note that this guess is unwanted. `delete` follows once it has ended."""
@@ -89,23 +100,14 @@ class Leftovers:
 
     def delete(self, receipt: Receipt) -> None:
         self.expect(receipt)
-        if receipt.debt:
-            self._start(self._pay(receipt.debt, receipt.request, _WAITS))
+        self._start(self._settle(receipt))
         self._close(receipt)
 
     def pay_old_debts(self, request: Request) -> None:
         """Delete what earlier attempts and runs have left where this request goes."""
-        hub, creditor = self._hub, creditor_of(self._attempt[0], request)
-        if not hub.debts or creditor in self._creditors:
-            return
-        self._creditors.add(creditor)
-        request = request._replace(body=b"")
-        if hub.ledger is None:  # A local run's helper ends with it.
-            self._start(self._pay_abandoned(creditor, request))
-            return
-        if creditor not in hub.debt_looks:
-            hub.watch(asyncio.create_task(self._keep_looking(creditor)))
-        hub.debt_looks[creditor] = request
+        if (creditor := creditor_of(self._attempt[0], request)) not in self._creditors:
+            self._creditors.add(creditor)
+            self._start(self._pay_abandoned(creditor, request._replace(body=b"")))
 
     async def cleared(self) -> None:
         """Wait until none is left, but no longer than a call may take."""
@@ -123,48 +125,48 @@ class Leftovers:
         if not self._open:
             self._none_left.set()
 
-    async def _keep_looking(self, creditor: str) -> None:
-        """Look again for as long as attempts have asked for it since the last look began."""
-        looks = self._hub.debt_looks
-        try:
-            while request := looks[creditor]:
-                looks[creditor] = None
-                await self._pay_abandoned(creditor, request)
-                await asyncio.sleep(_LOOK_GAP)
-        except Exception:
-            _log.exception("the ledger of stored guesses could not be read")
-        finally:
-            del looks[creditor]
+    async def _settle(self, receipt: Receipt) -> None:
+        if receipt.debt:
+            await self._pay(receipt.debt, receipt.request, _WAITS)
+        if receipt.passage:
+            receipt.passage.release()
 
     async def _pay_abandoned(self, creditor: str, request: Request) -> None:
         """The first goes alone and a refusal ends the work, so a provider that deletes nothing costs one request."""
-        ledger = self._hub.debts
-        assert ledger
-        debts = await ledger.abandoned(creditor)
+        debts = []
+        with contextlib.suppress(TimeoutError):  # The script may never have another gateway.
+            debts = await asyncio.wait_for(self._debts.abandoned(creditor), self._hub.longest_call)
         random.shuffle(debts)  # One that is always refused must not always be first.
         paid, count, is_paying = 0, 1, True
         while is_paying and paid < len(debts):
             batch, paid, count = debts[paid : paid + count], paid + count, _AT_ONCE
             is_paying = any(await asyncio.gather(*(self._pay(debt, request, _WAITS[:1]) for debt in batch)))
         for debt in debts[paid:]:
-            ledger.leave(debt)
+            self._debts.leave(debt)
 
     async def _pay(self, debt: Debt, request: Request, waits: tuple[float, ...]) -> bool:
         """Delete an answer, and return False if the provider refuses."""
-        hub, status = self._hub, 0
+        status = 0
         for seconds in waits:
             await asyncio.sleep(seconds)
-            sending = hub.upstream.send("", deletion_of(debt.stored_id, request), is_early=lambda: True)
-            first, *_ = [part async for part in sending]
-            if 0 < (status := first.head.status if first.head else 0) < 300:
+            if 0 < (status := await self._status_of(deletion_of(debt.stored_id, request))) < 300:
                 break
         is_refused = not (0 < status < 300 or status == 404)
         if is_refused:
-            hub.counters["stored_guesses_not_deleted"] += 1
+            self._session.recorder.count("stored_guesses_not_deleted")
             _log.warning("an unused guess could not be deleted at %s", request.url.partition("?")[0])
-        may_be_unfinished = status == 404 and debt.age < hub.longest_call  # It may be stored only when it ends.
-        if hub.debts and (is_refused or may_be_unfinished):
-            hub.debts.leave(debt)
-        elif hub.debts:
-            hub.debts.remove(debt, is_used=False)
+        may_be_unfinished = status == 404 and debt.age < self._hub.longest_call  # It may be stored only when it ends.
+        if is_refused or may_be_unfinished:
+            self._debts.leave(debt)
+        else:
+            self._debts.remove(debt, is_used=False)
         return not is_refused
+
+    async def _status_of(self, request: Request) -> int:
+        """Send a request from where the guesses went, and return its answer's status, or 0."""
+        passage = self._session.outlet.passage("", request, must_outlive=True)
+        try:
+            first, *_ = [part async for part in passage.send(request, is_early=lambda: True)]
+        except Undelivered:
+            return 0
+        return first.head.status if first.head else 0

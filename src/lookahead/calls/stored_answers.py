@@ -80,9 +80,9 @@ def creditor_of(run: str, request: Request) -> str:
     return digest(*(name.encode(errors="replace") for name in names))
 
 
-def debt_name(run: str, born: int, stored_id: str) -> str:
+def debt_name(run: str, born: int, key: str, stored_id: str) -> str:
     """Name a ledger's entry, such that a session and a gateway that finishes its work choose the same."""
-    return hashlib.sha256(ascii((run, born, stored_id)).encode()).hexdigest()[:32]
+    return hashlib.sha256(ascii((run, born, key, stored_id)).encode()).hexdigest()[:32]
 
 
 def deletion_of(stored_id: str, request: Request) -> Request:

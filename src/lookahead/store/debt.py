@@ -1,14 +1,17 @@
-"""What a gateway asks of a ledger of stored guesses. `debts` is a cluster's, and `local_debts` a machine's."""
+"""What a session asks of a ledger of stored guesses. `debts` is a cluster's, and `local_debts` a machine's."""
 
 from __future__ import annotations
 
 from math import inf
 from typing import NamedTuple, Protocol
 
+from lookahead.core.wire import record
+
 KEEP_SECONDS = 30 * 86400.0
 MOST_AT_ONCE = 256
 
 
+@record
 class Debt(NamedTuple):
     """An answer that a provider has stored for a guess. It has to be deleted unless the script uses it."""
 

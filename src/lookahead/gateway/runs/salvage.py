@@ -157,7 +157,7 @@ class Salvage:
         if is_owed and found.state == relaying.WHOLE and not found.parts[-1].failure:
             await self._save(run.id, call.born, [part_row(it, False)._replace(kind=Kind.LEFT) for it in found.parts])
         if call.creditor and (stored_id := id_in(found.parts)):
-            name = debt_name(call.run, call.born, stored_id)
+            name = debt_name(call.run, call.born, call.key, stored_id)
             await self._pay(Debt(name, call.creditor, call.run, call.born, call.key, stored_id), carrier)
         return True
 
@@ -167,5 +167,5 @@ class Salvage:
             return
         self._debts.enter(debt, is_unwanted=True)
         answer = (await self._collect(debt.run, carrier, how=relaying.DELETE)).parts
-        if answer and answer[0].head and answer[0].head.status < 300:
+        if answer and answer[0].head and (answer[0].head.status < 300 or answer[0].head.status == 404):
             self._debts.remove(debt, is_used=False)
