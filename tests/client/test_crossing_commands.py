@@ -1,19 +1,17 @@
 """Commands on a run that looks stopped and is not, and commands that come twice."""
 
-import asyncio
 import sys
 import threading
-import time
 import uuid
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 from urllib.parse import quote
 
 import httpx
 import psutil
 import pytest
+from support.virtual import run_virtually
 from support.waiting import wait_until
 
 from lookahead import Client
@@ -21,7 +19,6 @@ from lookahead.client import Conflict
 from lookahead.core import config
 from lookahead.gateway.members.actors import Actors
 from lookahead.script.children.leftovers import birth
-from lookahead.store.base import Run
 
 HEAD = """
 import os, subprocess, sys, urllib.request
@@ -211,19 +208,12 @@ def test_a_run_parks_once_another_of_its_line_has_been_let_go_on(place, rounds):
     assert client.wait(other).code == 75 and place.seen["/pay/a"] == 1
 
 
-def test_a_sender_that_has_yet_to_report_a_cancelled_run_holds_back_its_retry():
-    store, queue = AsyncMock(), AsyncMock()
-    store.unheard.return_value, store.open_intents.return_value, queue.owner.return_value = {}, [1], "gateway2/a"
-    store.run.side_effect = lambda run: Run(run, "a.py", (), "cancelled", 1, 0.0, time.time())
-    report = SimpleNamespace(term=1, finishing=[])
-    peers = SimpleNamespace(members=[SimpleNamespace(boot="gateway2/a", state="live", term=1, report=report)])
-
-    async def retry_before_its_heartbeat():
-        asyncio.get_running_loop().call_later(1, report.finishing.append, "a")
-        await Actors(store, queue, peers, None, lambda run: False).require_none("a", "retried")
-
-    with pytest.raises(Conflict, match="gateway2 has not said"):
-        asyncio.run(retry_before_its_heartbeat())
+def test_a_relay_that_may_still_send_for_a_cancelled_run_holds_back_its_retry():
+    store, sender = AsyncMock(), AsyncMock(return_value="relay2")
+    store.unheard.return_value, store.open_intents.return_value = {}, [("key", 1)]
+    with pytest.raises(Conflict, match="relay2 has not said"):
+        run_virtually(Actors(store, None, sender).require_none("a", "retried"))
+    sender.assert_awaited_with("a", "key", 1)
 
 
 @LOCAL

@@ -12,7 +12,7 @@ from lookahead.store.base import Batch, Ending
 from lookahead.store.debt import Debt
 from lookahead.store.debts import StoreDebts
 from lookahead.store.primary import Lane
-from lookahead.store.record import part_row
+from lookahead.store.record import Place, part_row, place_row
 
 KEY = "a.s_0.0.0"
 REQUEST = Request("POST", "https://api.test/v1/responses", (("Authorization", "Bearer secret"),), b"")
@@ -45,6 +45,13 @@ async def test_an_answer_is_abandoned_once_it_is_given_up_or_can_no_longer_be_sa
     assert await abandoned(store) == ["unwanted"]
     await store.members.depose("a", 1, dead=False)
     assert await abandoned(store) == ["unsaved", "unwanted"]
+
+
+async def test_a_script_that_may_live_on_under_another_gateway_keeps_its_unsaved_answer(store):
+    await enter(store, "unsaved")
+    await store.write([Batch("run", 1, [place_row(1, Place("runner1", "boot", (), "", ()))])])
+    await store.members.depose("a", 1, dead=False)
+    assert await abandoned(store) == []
 
 
 async def test_an_ended_attempt_may_still_save_a_call(store):

@@ -1,7 +1,7 @@
 """A settlement rests on what the operator saw before sending it, so it may not outwait a runner that then acts."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import Mock
 
 import pytest
 
@@ -31,7 +31,7 @@ async def settle_as_the_script_ends(was_silent, stays_unheard=False, ending=None
         written.extend(batches)
 
     fleet = SimpleNamespace(runners=[runner], is_dead=lambda place: False, runner_at=lambda place: None)
-    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, bool)
+    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, Mock(), None, None)
     await outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=ending, ended=None), force=False)
     return written
 
@@ -73,14 +73,14 @@ def parked_at_100(gone_at):
     rows += [Row(Kind.INTENT, "effect.1.0", 1, b"")]
     ending = Ending(75, Park("cut off", "script.py:1", "effect.1.0"), {})
 
-    async def read(run, kinds):
+    async def read(run, kinds, key=None):
         return [row for row in rows if row.kind in kinds]
 
     async def write(batches):
         rows.extend(row for batch in batches for row in batch.rows)
 
-    queue = SimpleNamespace(owner=AsyncMock(return_value=None))
-    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), queue, None, SimpleNamespace(runners=[]), bool)
+    fleet = SimpleNamespace(runners=[], is_dead=None)
+    outcomes = Outcomes(SimpleNamespace(rows=read, write=write), None, None, fleet, Mock(), None, None)
     return lambda force=False: outcomes.fence(SimpleNamespace(id="run", epoch=2, ending=ending, ended=100.0), force)
 
 

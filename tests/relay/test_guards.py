@@ -40,7 +40,9 @@ class Rig:
                 writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
 
     async def call(self, says=RUNNER):
-        self.link = await channel.connect("127.0.0.1", self.port, channel.key_for(SECRET, RUNNER.mark), None, RUNNER.mark)
+        self.link = await channel.connect(
+            "127.0.0.1", self.port, channel.key_for(SECRET, RUNNER.mark), None, RUNNER.mark
+        )
         self.link.send(RunnerHello(says, machine.identity()))
         self.link.start(lambda it: self.heard.put_nowait(it) if type(it) in (Carried, Connected, Dropped) else None)
         self.link.closed.add_done_callback(lambda _: self.heard.put_nowait(None))

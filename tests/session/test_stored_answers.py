@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from support.waiting import until
 
-from lookahead.calls.leftovers import Leftovers
+from lookahead.calls.session import Session
 from lookahead.calls.stored_answers import creditor_of, id_in
 from lookahead.core.messages import Head, Part, Request
 from lookahead.store.debt import Debt
@@ -57,13 +57,17 @@ def test_a_key_in_the_query_names_another_creditor():
 
 
 async def test_an_answer_that_cannot_be_deleted_does_not_keep_the_others_stored(new_hub):
-    async def send(key, request, is_early):
+    async def send(key, request, **_):
         yield Part(key, 0, b"", True, Head(400 if request.url.endswith("stuck") else 200, "", ()))
 
-    hub, debts = new_hub(), [Debt("", "", "run", 1, STORED, name) for name in ("stuck", "other")]
+    hub, debts = (
+        new_hub(),
+        [Debt(name.encode().hex().zfill(32), "", "run", 1, STORED, name) for name in ("stuck", "other")],
+    )
     hub.upstream.send, hub.debts = send, Mock(abandoned=AsyncMock(side_effect=lambda _: debts.copy()))
     for _ in range(64):  # Each run has an even chance.
-        leftovers = Leftovers(hub, ("later", 1))
+        hub.debt_looks = {}
+        leftovers = Session(hub, "later", 1, print).leftovers
         leftovers.pay_old_debts(Request("POST", "https://api.test/v1/responses", (), b""))
         await leftovers.cleared()
     hub.debts.remove.assert_called_with(debts[1], is_used=False)
@@ -82,7 +86,7 @@ async def test_the_next_attempt_asks_again_for_an_unsaved_answer_that_was_in_the
     assert len(list(tmp_path.iterdir())) == 1
     store.open.clear()
     first.need(STORED)
-    assert not list(tmp_path.iterdir())
+    await until(lambda: not list(tmp_path.iterdir()))
     opening = asyncio.create_task(attempt(hub))
     await until(lambda: store.epochs[run] == 2)
     store.open.set()

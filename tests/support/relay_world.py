@@ -421,7 +421,7 @@ class World:
 
     def reset(self, name, seconds):
         """Break all of a node's connections, and lose what was on its way."""
-        for end in (each for end in self.nodes[name].ends for each in (end, end.other)):
+        for end in (each for own in self.nodes[name].ends for each in (own, own.other)):
             end._outbox.clear()
             end._post(None)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from lookahead.calls.claims import Claims
+from lookahead.calls.debt_line import DebtClerk
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line
 from lookahead.calls.saving import Scribe
@@ -15,6 +16,7 @@ class Counterpart:
         self.scribe = Scribe(hub, line, run, epoch)
         self.detached = False
         self.claims = Claims(hub, line, run, owner)
+        DebtClerk(hub, line, run)
 
     def detach(self) -> None:
         """The script has ended, or has left for another gateway."""

@@ -76,7 +76,7 @@ class DebtClerk:
         if ledger and news.verb == "enter":
             ledger.enter(debt, news.flag)
         elif ledger and news.verb == "remove":
-            ledger.remove(debt, news.flag)
+            ledger.remove(debt, is_used=news.flag)
         elif ledger:
             ledger.leave(debt)
 

@@ -12,7 +12,6 @@ from lookahead.calls.holdings import Holdings
 from lookahead.calls.likeness import Answers
 from lookahead.calls.providers import Providers
 from lookahead.calls.saver import Saver
-from lookahead.core.messages import Request
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 from lookahead.store.base import Store
@@ -56,7 +55,7 @@ class Hub(Providers):
         self.upstream = Upstream()
         self.contact = self.upstream.contact
         self.debts: Debts | None = None
-        self.debt_looks: dict[str, Request | None] = {}  # By creditor: the request of an attempt that wants a look.
+        self.debt_looks: dict[str, asyncio.Future[bool] | None] = {}  # By creditor: see `debt_line`.
         self.sessions: dict[str, Hosted] = {}  # The latest of each run, while it has anything to hand over.
         self.on_span: Callable[[str, Span], None] | None = None
         self.saver = Saver(store, self.counters, lanes)

@@ -151,11 +151,6 @@ class Occurrence:
         return self._retries.status
 
     @property
-    def may_be_deleted(self) -> bool:
-        """Whether, once its attempt is fenced, another gateway may take its stored answer for abandoned."""
-        return bool(self.flight and self.flight.receipt and self.flight.receipt.was_entered and not self._saved)
-
-    @property
     def is_unsent(self) -> bool:
         """It is a side effect that has an intent, and has not left yet."""
         return self._intent is not None and not self.done
@@ -472,7 +467,7 @@ class Occurrence:
 
     def undelivered(self, has_left: bool = True) -> None:
         """This try could not be sent, or no more of its answer can be had."""
-        if self.effect and has_left and not self.is_unsent:
+        if self.effect and has_left and not (self.is_unsent or self._parts):
             self.abort()
             self.session.leave_open(self)
             return

@@ -66,9 +66,11 @@ class Passage(Protocol):
 class Outlet(Protocol):
     """All the ways of one script."""
 
+    held_up_at: float  # When it last ceased to be `is_held_up`, by `time.monotonic`.
+
     @property
-    def held_up_at(self) -> float:
-        """When a call last waited for a relay that was lost, by `time.monotonic`. That is now, if one still does."""
+    def is_held_up(self) -> bool:
+        """Whether a call is waiting for a relay rather than for its server."""
 
     def passage(
         self,
@@ -124,7 +126,7 @@ class DirectPassage:
 class Direct:
     """Sends all of a script's requests from this process."""
 
-    held_up_at = -math.inf
+    held_up_at, is_held_up = -math.inf, False
 
     def __init__(self, upstream: Upstream, script: Hashable) -> None:
         self._upstream, self._script = upstream, script

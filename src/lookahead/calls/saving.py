@@ -25,8 +25,8 @@ Rows = tuple[tuple[int, str, int, bytes], ...]
 _OF_CALLS = Kind.RESULT, Kind.INTENT, Kind.OUTCOME, Kind.UNSENT
 TO_REPLAY = (*_OF_CALLS, Kind.TIMELINE)
 """The kinds of row that a session needs to resume, besides the trail and the output."""
-_WRITABLE = frozenset({*TO_REPLAY, Kind.TRAIL, Kind.OUTPUT, Kind.LOOSE, Kind.LEFT})
-_LONGEST_KEY, _MOST_NUMBER = 1024, 1 << 60
+_WRITABLE = frozenset({*TO_REPLAY, Kind.TRAIL, Kind.OUTPUT, Kind.LOOSE, Kind.CARRIER})
+_LONGEST_KEY, _MOST_NUMBER = 1024, 1 << 62
 _FATES = frozenset({"needed", "early", "unused", "dropped", "preempted", "failed"})
 _EVENTS = frozenset(
     {"illegal_moves", "stored_guesses_not_deleted", "moves_parked_on_a_side_effect", "moves_cut_in_a_stream"}
@@ -94,6 +94,8 @@ def _is_possible(row: Row, born: int) -> bool:
     if kind == Kind.OUTPUT:
         return key in ("1", "2")
     if kind in (Kind.INTENT, Kind.UNSENT) and number != born:
+        return False
+    if kind == Kind.CARRIER and number >> 32 != born:
         return False
     if (kind == Kind.TIMELINE and key != str(born)) or (kind == Kind.LOOSE and not key.isdecimal()):
         return False

@@ -149,7 +149,7 @@ class Session:
         self.echoing: set[str] = set()  # Tools whose server repeats tracing ids, so that a guess is of no use.
         self.ends_streams_well: dict[Scope, bool] = {}  # Whether any has been whole, once that is known.
         self.stream_failed_at = -math.inf  # When a streamed guess last failed after it had said 200.
-        self.leftovers = Leftovers(hub, self.attempt)
+        self.leftovers = Leftovers(self)
         self._ending: asyncio.Task[None] | None = None  # Saves the run's end once its leftovers are gone.
         self._spent: set[str] = set()  # Keys whose whole result the attempt has.
         self._restarted: set[str] = set()  # Streams of which an earlier attempt had only the start.
@@ -242,7 +242,7 @@ class Session:
     @property
     def is_in_touch(self) -> bool:
         """Whether the script is waiting for nothing but its own calls."""
-        return not (self._lookups or self.recorder.is_behind or self.slots.awaits_funds)
+        return not (self._lookups or self.recorder.is_behind or self.slots.awaits_funds or self.outlet.is_held_up)
 
     async def flushed(self) -> None:
         """Wait until everything received so far is saved."""
@@ -350,7 +350,8 @@ class Session:
         while True:
             in_touch_for = await self.line.ask(InTouch())
             if in_touch_for is not None and self.is_in_touch:
-                held_up_at = max(self.held_up_at, self.slots.held_up_at, self.recorder.stalled_at)
+                held_up_at = max(self.held_up_at, self.slots.held_up_at, self.outlet.held_up_at)
+                held_up_at = max(held_up_at, self.recorder.stalled_at)
                 owed = seconds - min(in_touch_for, time.monotonic() - held_up_at)
                 if owed <= 0 and not calls:
                     return self.send(Granted(key))
@@ -654,6 +655,7 @@ class Session:
     def retire(self, call: Occurrence, unseen: list[Part]) -> None:
         """A needed call's result is saved. `unseen` is that result, if the attempt has not been sent it."""
         self.forget(call)
+        self.outlet.release(call.key)
         if unseen:
             self._record.parts[call.key] = unseen
         else:

@@ -19,6 +19,8 @@ from lookahead.core.wire import record
 PULSE_SECONDS = 0.5  # A relay beats so often to each gateway, and both ends of a link do while it has calls.
 LOST_SECONDS = 3.0  # Either end of a link that has calls hangs up after this silence.
 
+NO_RELAY = "?"  # In place of a name, for a try that only waits until there is a relay.
+
 # How a runner steers a call.
 GO = "go"  # Write the side effect.
 NEEDED = "needed"  # The script has reached the guess.
@@ -203,7 +205,6 @@ class Collected(NamedTuple):
     state: str
     parts: tuple[Part, ...] = ()
     origin: str = ""  # Of its server.
-    age: float = 0.0
 
 
 # From a gateway to a relay.

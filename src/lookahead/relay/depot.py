@@ -223,7 +223,7 @@ class Depot:
         else:
             trip.steer(Direction(trip.number, asked.how))
         parts = tuple(trip.parts[asked.first :]) if trip.has_left and not asked.how else ()
-        answer(Collected(asked.question, trip.state, parts, origin_of(trip.shape), self._loop.time() - trip.began))
+        answer(Collected(asked.question, trip.state, parts, origin_of(trip.shape)))
 
     def await_end(self, asked: AwaitEnd, answer: Callable[[Collected], None]) -> None:
         if (trip := self._flying.get(asked.name)) is None:

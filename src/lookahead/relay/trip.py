@@ -44,7 +44,7 @@ class Trip:
         self.loose_at: float | None = None  # When its runner stopped following it, or last traced it.
         self._upstream, self._is_metered, self._on_end = upstream, order.is_metered, on_end
         self._loop = asyncio.get_running_loop()
-        self.began = self._loop.time()
+        self._began = self._loop.time()
         self._pause: asyncio.Future[None] | None = None  # For `GO` or `READ_ON`.
         self._is_stopped = False
         self._stalled_after = self._times_out_after = -1  # Counts of parts.
@@ -119,7 +119,7 @@ class Trip:
         try:
             async with contextlib.aclosing(sending) as parts:
                 async for part in parts:
-                    if part.failure and self._upstream.contact.was_away(self.began, relaying.LOST_SECONDS):
+                    if part.failure and self._upstream.contact.was_away(self._began, relaying.LOST_SECONDS):
                         return  # The failure may be this relay's own.
                     await self._pass_on(part)
         except Exception as error:

@@ -36,6 +36,7 @@ from lookahead.core.nodes import (
     Prepare,
 )
 from lookahead.core.packs import PackAnswer
+from lookahead.core.relaying import RelayRoll
 from lookahead.process import proc
 from lookahead.runner import family
 from lookahead.runner.attempt import Attempt
@@ -43,10 +44,13 @@ from lookahead.runner.courier import Courier
 from lookahead.runner.crew import Crew
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.links import ALONE_SECONDS, Link, Links, Redial
+from lookahead.runner.outlets import Exits, Outlets
 from lookahead.runner.pulse import Pulse
+from lookahead.runner.relays import RelayLinks
 from lookahead.runner.roster import Join, Roster
 from lookahead.runner.setup import Setup
 from lookahead.runner.workshop import Workshop
+from lookahead.upstream.client import Upstream
 
 log = logging.getLogger(__name__)
 
@@ -72,6 +76,9 @@ class Runner:
         self._links = Links(Holdings(self._disk or self._boot, self._boot))
         self._hub = Hub(None, {})  # type: ignore[arg-type]
         self._hub.holdings = self._links.holdings
+        self._hub.upstream = Upstream(may_muffle=False, may_bind=False)
+        self._relays = RelayLinks(lambda: self._roster.membership.identity, self._roster.connect_relay)
+        self._exits = Exits(self._node.name, self._relays, self._hub.upstream, self._node.sends_calls)
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._seeing_out: dict[Attempt, asyncio.Task[None]] = {}  # Their scripts have ended, and their sessions not.
@@ -92,7 +99,7 @@ class Runner:
         async with asyncio.TaskGroup() as group:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
-            chores.append(group.create_task(self._lag.watch(self._round_trip)))
+            chores += group.create_task(self._lag.watch(self._round_trip)), group.create_task(self._relays.serve())
             while not self._leaving and (not self._draining or self._attempts or self._unsettled() or self._crew):
                 await asyncio.sleep(BEAT_SECONDS)
                 self._links.check()
@@ -205,6 +212,7 @@ class Runner:
             for task in link.preparing:
                 task.cancel()
             self._links.close(link)
+            self._relays.hear(link, None)
             self._beat()
 
     def _receive(self, link: Link, message: Any) -> None:
@@ -216,6 +224,8 @@ class Runner:
             link.channel.send(self._state())
         elif type(message) is Roll:
             self._roster.hear(message.gateways)
+        elif type(message) is RelayRoll:
+            self._relays.hear(link, message)
         elif type(message) is Dismissed:
             self.is_dismissed = self._leaving = True
         elif type(message) is Prepare:
@@ -243,6 +253,9 @@ class Runner:
             reason = f"its record could not be read ({type(error).__name__}): see the log of {self._node.name}"
             link.channel.send(Ended(assign.run, assign.epoch, reason, blame=True, final=True))
             return
+        if session := attempt.stay and attempt.stay.session:
+            ticket = self._links.tickets.for_script(assign.run, assign.epoch)
+            session.outlet = Outlets(self._exits, ticket, session.recorder, session.line)
         self._links.hold(link, attempt)
         self._attempts[attempt] = asyncio.create_task(
             attempt.run(self._workshop, link.fetch, self._harvester, self._beat)

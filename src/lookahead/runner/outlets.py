@@ -15,7 +15,7 @@ from lookahead.calls.line import Line
 from lookahead.calls.outlets import DirectPassage, Hooks, Passage, Undelivered
 from lookahead.core.membership import Ticket
 from lookahead.core.messages import UNSENT, Closed, Failure, Part, Pull, Request
-from lookahead.core.relaying import GIVEN_UP, Carrier, ForScript, MakeWay, Trace, Traced
+from lookahead.core.relaying import GIVEN_UP, NO_RELAY, Carrier, ForScript, MakeWay, Trace, Traced
 from lookahead.runner import loopback
 from lookahead.runner.passages import Purpose, Relayed
 from lookahead.runner.relays import RelayLink, RelayLinks
@@ -91,6 +91,8 @@ class _OnThisMachine(DirectPassage):
 class _Later(DirectPassage):
     """Sends nothing. It waits for something, and then ends in such a way that its call lines up again."""
 
+    relay = NO_RELAY
+
     def __init__(self, wait: Callable[[], Awaitable[object]]) -> None:
         self._wait = wait
 
@@ -119,12 +121,12 @@ class Outlets:
         self._pulls: dict[str, asyncio.Future[Part]] = {}
         self._carriers = itertools.count()
         self._held: set[object] = set()
-        self._held_until = -math.inf
+        self.held_up_at = -math.inf
         self._tasks: set[asyncio.Task[None]] = set()
 
     @property
-    def held_up_at(self) -> float:
-        return self._loop.time() if self._held else self._held_until
+    def is_held_up(self) -> bool:
+        return bool(self._held)
 
     def passage(
         self,
@@ -212,11 +214,11 @@ class Outlets:
 
     def note_held_up(self, passage: object, is_held: bool) -> None:
         """Note whether a try is waiting for a node rather than for its server."""
-        self._held_until = self.held_up_at
         if is_held:
             self._held.add(passage)
-        else:
-            self._held.discard(passage)
+        elif passage in self._held:
+            self._held.remove(passage)
+            self.held_up_at = self._loop.time()
 
     def note_out(self, passage: Relayed, is_out: bool) -> None:
         """Note whether a relay may have a try's connection."""

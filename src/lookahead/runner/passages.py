@@ -96,6 +96,7 @@ class Relayed:
                     return
                 if news.waits:
                     self._direct(relaying.READ_ON)
+            self._script.note_held_up(self, True)
             while True:
                 for part in await self._trace():
                     yield self._take(request, part)
@@ -178,9 +179,7 @@ class Relayed:
     def _take(self, request: Request, part: Part) -> Part:
         self._count += 1
         self._script.note_answer(request, part, self._link)
-        if self.key and not (
-            part.last or self._recorded
-        ):  # A script may use a stream's start, and then be lost.
+        if self.key and not (part.last or self._recorded):  # A script may use a stream's start, and then be lost.
             self._recorded = self._script.note_carrier(self.key, self._carrier)
         if part.last and self._is_early and not self.is_stored:
             self.release()
@@ -189,7 +188,6 @@ class Relayed:
     async def _trace(self) -> tuple[Part, ...]:
         """Return more parts of a call whose link has ended, or raise `Undelivered`."""
         while self._may_have_left:
-            self._script.note_held_up(self, True)
             traced = await self._script.trace(Trace(self._carrier, self._count))
             self._script.note_held_up(self, traced.state == relaying.SILENT)
             if traced.state == relaying.WHOLE:

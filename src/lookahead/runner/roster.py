@@ -68,7 +68,7 @@ class Tickets:
         self._held.setdefault(ticket.run, {})[ticket] = time.monotonic()
 
     def for_script(self, run: str, born: int) -> Ticket:
-        """Return the ticket that came with a script. A trial replay has none, and gets one that opens nothing."""
+        """Return the ticket that came with a script. Without one, it gets one that opens nothing."""
         return next((it for it in self._held.get(run, ()) if it.born == born), Ticket(run, born, b""))
 
     def attach(self, message: Any) -> Any:

@@ -206,6 +206,7 @@ class Stay:
         self._held = None
         self._go_on()
         self.session.recorder.turn_to(save_late)
+        self.session.outlet.close()
         self.session.slots.dismiss()
         self.session.detach()
         for flight in list(self.session.flights):

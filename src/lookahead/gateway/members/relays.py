@@ -141,7 +141,7 @@ class Relays:
         await self._await_end(relay, AwaitEnd(0, name, False))
 
     async def _await_end(self, name: str, question: AwaitEnd) -> None:
-        while True:
+        while name != relaying.NO_RELAY:
             if (relay := self.by_name.get(name)) and await self._ask(relay, question):
                 return
             if name not in self.by_name and (hello := self._latest.get(name)) and _is_seen_dead(hello.process):

@@ -41,6 +41,7 @@ from lookahead.core.nodes import (
     Usage,
     Why,
 )
+from lookahead.core.relaying import Trace
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.gateway.runs.witness import Witness
@@ -109,6 +110,7 @@ class Attempt:
         line.on(Usage, self._learn)
         line.on(Quit, lambda quit: self.stop(_CUTS[quit.why]))
         line.answer(AwaitOutcome, lambda asked: outcomes.wait(run, asked.key, asked.epoch))
+        line.answer(Trace, lambda trace: outcomes.salvage.trace(run, trace))
         line.answer(AwaitAlone, self._await_alone)
         line.answer(AwaitStream, self._await_stream)
 

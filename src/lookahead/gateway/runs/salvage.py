@@ -46,7 +46,7 @@ class Salvage:
         spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
         self._store, self._relays, self._debts, self._save, self._is_dead = store, relays, debts, save, is_dead
-        self.had_guesses: Callable[[str, float], bool] = lambda url, seconds: True  # At that host, so recently.
+        self.had_guesses: Callable[[str], bool] = lambda origin: True  # Whether that server has had any lately.
         self._spawn = spawn
         self._looking: set[LooseCall] = set()
         self._turns = asyncio.Semaphore(_AT_ONCE)
@@ -106,7 +106,7 @@ class Salvage:
     def _outcome(self, key: str, found: Collected) -> list[Part]:
         """A refusal that guesses may have caused is marked, as its session would have done."""
         parts = [part._replace(key=key) for part in found.parts]
-        if parts and is_turned_away(parts[0]) and self.had_guesses(found.origin, found.age):
+        if parts and is_turned_away(parts[0]) and self.had_guesses(found.origin):
             parts[0] = parts[0]._replace(blames_guesses=True)
         return parts
 
