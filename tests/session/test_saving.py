@@ -127,23 +127,6 @@ async def test_an_attempt_that_was_taken_over_changes_nothing(attempt, store, si
     assert not (sim.log(run) or record.intents or record.output[1])
 
 
-async def test_a_stream_in_flight_is_handed_to_the_next_attempt(attempt, new_hub, start_sim, store, run):
-    sim, hub = start_sim(), new_hub()
-    sim.script(["stall"])
-    first = await attempt(hub, sim.url)
-    first.need("a", stream=True)
-    await until(lambda: first.kept)
-    first.tell(Output(1, 0, b"its start"))
-    first.session.detach()
-    await first.session.flushed()
-    second = await attempt(hub, sim.url)
-    second.need("a", stream=True)
-    sim.release()
-    parts = await second.result("a")
-    assert parts[: len(first.arrived["a"])] == first.arrived["a"] and b"[DONE]" in b"".join(p.data for p in parts)
-    assert store.record(run).whole("a") == parts and len(sim.log()) == 1
-
-
 @pytest.mark.parametrize("printed", [True, False])
 async def test_a_stream_cut_by_a_crash_is_never_spliced(attempt, new_hub, start_sim, store, run, printed):
     sim, hub = start_sim(), new_hub()

@@ -266,7 +266,7 @@ class Recorder:
     def _hold(self, size: int, room: int = 1) -> None:
         self._held += size
         if self._held >= room * _HELD_BYTES:
-            self._release()
+            self._batch(None)
         else:
             self._release_soon()
 
