@@ -8,6 +8,7 @@ from support.attempts import MemoryStore
 from support.stand_in_runner import JOB
 from support.virtual import run_virtually
 
+from lookahead.calls.home import Home
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Leg, Line
 from lookahead.core.messages import Trail
@@ -32,7 +33,7 @@ async def moves_at(step, is_from_old_runner=False):
     runner.name, soon = "new", asyncio.get_running_loop().call_soon
     line = Line(Leg(lambda message: soon(attempt.hear, 2, message), 2))
     runner.channel.send = lambda sent: type(sent) is Envelope and soon(line.hear, sent.message)
-    stay = Stay(Hub(None, {}), line, Assign("run", 2, JOB, {}, {}, (), (), False), Record(), lambda _: None)
+    stay = Stay(Home(), line, Assign("run", 2, JOB, {}, {}, (), (), False), Record(), lambda _: None)
     if is_from_old_runner:
         attempt.evict()
     attempt.start(runner, store.record("run"), (), {}, True)

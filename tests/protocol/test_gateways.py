@@ -4,7 +4,6 @@ The simulator starts first: starting it blocks the event loop, and the runner wo
 """
 
 import asyncio
-import select
 import signal
 import socket
 from contextlib import suppress
@@ -14,9 +13,10 @@ import pytest
 from support.stand_in_runner import JOB
 from support.waiting import until
 
+from lookahead.calls.saving import Stored
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.messages import Call, Head, Need, Output, Park, Part, Trail
-from lookahead.core.nodes import Ended, Outcome, OutcomeKept, Unsent
+from lookahead.core.nodes import Outcome, OutcomeKept
 
 IMPATIENT = "outcomes.PATIENCE_SECONDS = 0"
 
@@ -97,11 +97,11 @@ async def test_a_run_that_always_crashes_fails_but_one_that_gets_further_does_no
     attempt = await rig.begin("run")
     for number in range(5):
         attempt.send(Trail(number, (b"entry",)))
-        attempt.channel.send(Ended("run", attempt.assign.epoch, "it was killed", blame=True))
+        attempt.crash("it was killed", blame=True)
         attempt = await rig.next_attempt()
     for crash in range(3):
         attempt = await rig.next_attempt() if crash else attempt
-        attempt.channel.send(Ended("run", attempt.assign.epoch, "it was killed", blame=True))
+        attempt.crash("it was killed", blame=True)
     run, _ = await rig.result("run")
     assert run.state == "failed"
     assert "it was killed" in run.ending.notes["error"]
@@ -115,7 +115,7 @@ async def test_a_runner_that_cannot_start_a_run_does_not_get_it_again(start_rig)
     first = await rig.begin("run")
     spare = await rig.add_runner()
     await rig.begin("other")
-    first.channel.send(Ended("run", 1, "its disk is full", blame=False))
+    first.crash("its disk is full", blame=False)
     assert (await rig.next_attempt()).runner is spare
 
 
@@ -144,21 +144,28 @@ async def test_a_killed_gateways_side_effect_parks_until_it_is_settled(start_rig
     assert (await rig.next_attempt()).assign.trail == (b"settled",)
 
 
-@pytest.mark.parametrize("lost", ["gateway", "runner"])
-async def test_a_side_effect_that_its_runner_had_not_let_go_is_sent_by_the_next_attempt(start_rig, start_sim, lost):
-    sim, rig = start_sim(), await start_rig(2, quotas={"outbox": {"slots": 10}})
+async def test_a_side_effect_whose_intent_was_saved_and_that_never_left_is_sent_by_the_next_attempt(
+    start_rig, start_sim, replicas, database
+):
+    sim, rig = start_sim(), await start_rig(2)
     first = await rig.begin("run")
-    first.held_back = []
-    first.notify(sim.url, quota="outbox")
-    await until(lambda: first.held_back)
-    if lost == "gateway":
-        first.runner.channels["gateway2"].send(Unsent("run", "effect.1.0", 1))
-        await until(lambda: OutcomeKept("run", "effect.1.0", 1) in first.runner.messages)
-        rig.processes["gateway1"].kill()
-    else:
-        await rig.add_runner()
-        first.runner.die()
-    assert type(await (await rig.next_attempt()).notify(sim.url, quota="outbox")) is bytes
+    first.line.on(Stored, lambda _: None)  # Its runner dies before it hears of the commit.
+    first.notify(sim.url)
+    await until(lambda: replicas.sql("SELECT 1 FROM records WHERE kind = 3", database))
+    await rig.add_runner()
+    first.runner.die()
+    assert type(await (await rig.next_attempt()).notify(sim.url)) is bytes
+    assert len(sim.log()) == 1
+
+
+async def test_a_runner_takes_back_an_intent_at_any_gateway(start_rig, start_sim, replicas, database):
+    sim, rig = start_sim(), await start_rig(2)
+    first = await rig.begin("run")
+    first.line.on(Stored, lambda _: None)
+    first.send(Need("effect.1.0", Call("tool", None, "script.py:1"), None, effect=True))
+    await until(lambda: replicas.sql("SELECT 1 FROM records WHERE kind = 3", database))
+    rig.processes["gateway1"].kill()
+    assert type(await (await rig.next_attempt()).notify(sim.url)) is bytes
     assert len(sim.log()) == 1
 
 
@@ -198,13 +205,13 @@ async def test_an_outcome_from_a_runner_is_taken_by_any_gateway(start_rig, start
     sim, rig = start_sim(), await start_rig(2)
     first = await rig.begin("run")
     first.send(Need("effect.1.0", Call("tool", None, "script.py:1"), None, effect=True))
-    await until(lambda: replicas.sql("SELECT 1 FROM records WHERE kind = 3", database))
+    await until(lambda: first.granted)
     rig.processes["gateway1"].kill()
     second = await rig.next_attempt()
     effect = second.notify(sim.url)
-    second.channel.send(Outcome("run", (Part("effect.1.0", 0, b"done", True, Head(200, "OK", ())),)))
+    second.runner.owe(Outcome("run", (Part("effect.1.0", 0, b"done", True, Head(200, "OK", ())),), 1))
     assert await effect == b"done"
-    await until(lambda: OutcomeKept("run", "effect.1.0") in second.runner.messages)
+    await until(lambda: OutcomeKept("run", "effect.1.0", -1) in second.runner.messages)
 
 
 async def test_a_draining_gateway_hands_over_with_nothing_asked_twice(start_rig, start_sim):
@@ -344,49 +351,43 @@ peers.Peers.beat, host.Host.reconcile = unless_cut_off(peers.Peers.beat), unless
 """
 
 
-async def test_a_gateway_that_is_cut_off_sends_no_request_for_a_script_that_has_left_it(start_rig):
-    rig = await start_rig(2, patch=CUT_OFF)
-    attempt = await rig.begin("run")
-    attempt.held_back = []  # A runner answers only the gateway that has the script.
-    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
-        attempt.ask("http://{}:{}".format(*server.getsockname()), "key")
-        (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
-        assert (await rig.next_attempt()).gateway == "gateway2"
-        server.settimeout(200), server.accept()[0].close()
-        with (await asyncio.to_thread(server.accept))[0] as late:
-            await until(lambda: attempt.held_back or select.select([late], [], [], 0)[0])
-            (rig.folder / "beat").unlink(), (rig.folder / "reconcile").unlink()
-            late.settimeout(200)
-            with suppress(ConnectionResetError):
-                assert await asyncio.to_thread(late.recv, 100) == b""
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="calls go on through a stall of the store, which looks the same to both nodes"
-)
-async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_run_that_has_moved(start_rig):
+async def test_a_runner_sends_no_request_for_a_script_whose_run_has_left_its_cut_off_gateway(start_rig):
     rig = await start_rig(2, patch=CUT_OFF)
     attempt = await rig.begin("run")
     with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
         attempt.ask("http://{}:{}".format(*server.getsockname()), "key")  # The backlog is full, so it has to wait.
         (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
         assert (await rig.next_attempt()).gateway == "gateway2"
-        server.settimeout(20), server.accept()[0].close()
-        with suppress(TimeoutError), (await asyncio.to_thread(server.accept))[0] as late:
-            late.settimeout(20)
+        server.settimeout(5), server.accept()[0].close()
+        with suppress(TimeoutError, ConnectionResetError), (await asyncio.to_thread(server.accept))[0] as late:
+            late.settimeout(200)
             assert await asyncio.to_thread(late.recv, 100) == b""
 
 
-async def test_a_gateway_that_hears_of_a_takeover_sends_nothing_until_it_has_let_go(start_rig):
-    rig = await start_rig(2, patch=CUT_OFF)
+@pytest.mark.xfail(
+    raises=AssertionError, reason="calls go on through a stall of the store, which looks the same to both nodes"
+)
+async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_run_that_has_moved(
+    start_rig, start_sim
+):
+    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF)
     attempt = await rig.begin("run")
-    with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
-        attempt.ask("http://{}:{}".format(*server.getsockname()), "key")
-        (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
-        assert (await rig.next_attempt()).gateway == "gateway2"
-        (rig.folder / "beat").unlink()
-        await until(lambda: "gave up on this one" in (rig.folder / "gateway1.log").read_text())
-        server.settimeout(20), server.accept()[0].close()
-        with suppress(TimeoutError), (await asyncio.to_thread(server.accept))[0] as late:
-            late.settimeout(2)  # Nothing has to happen in these times.
-            assert await asyncio.to_thread(late.recv, 100) == b""
+    attempt.runner.channels["gateway2"].abort()
+    await rig.add_runner(gateways=["gateway2"])
+    (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
+    assert (await rig.next_attempt()).gateway == "gateway2"
+    await asyncio.wait([attempt.ask(sim.url, "key")], timeout=5)
+    assert not sim.log()
+
+
+async def test_a_gateway_that_hears_of_a_takeover_gives_no_slot_until_it_has_let_go(start_rig, start_sim):
+    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF)
+    attempt = await rig.begin("run")
+    attempt.runner.channels["gateway2"].abort()
+    await rig.add_runner(gateways=["gateway2"])
+    (rig.folder / "beat").touch(), (rig.folder / "reconcile").touch()
+    assert (await rig.next_attempt()).gateway == "gateway2"
+    (rig.folder / "beat").unlink()
+    await until(lambda: "gave up on this one" in (rig.folder / "gateway1.log").read_text())
+    await asyncio.wait([attempt.ask(sim.url, "key")], timeout=2)  # Nothing has to happen in this time.
+    assert not sim.log()

@@ -19,6 +19,7 @@ from lookahead.agent.relay import Agent
 from lookahead.calls import recorder
 from lookahead.calls.couriers import Couriers
 from lookahead.calls.holdings import Holdings
+from lookahead.calls.home import Home
 from lookahead.calls.hub import Hub
 from lookahead.core.messages import (
     Awaited,
@@ -101,7 +102,7 @@ class World:
         self.store, self.server, self.hubs = MemoryStore(), Server(rng), []
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
         self.counters = Counter()
-        self.links, self.home = Links(Holdings("disk", "b")), Hub(None, {})
+        self.links, self.home = Links(Holdings("disk", "b")), Home()
         self.home.upstream, self.home.holdings = self.server, self.links.holdings
         self.agent = Agent(self.to_script, lambda message: self.attempt._to_session(message), sequential=True)
 

@@ -10,10 +10,10 @@ from support.stores import joined
 from support.waiting import until
 
 from lookahead.calls.saver import Saver
+from lookahead.calls.saving import Save
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.limits import PASSED
-from lookahead.core.messages import ALONE, Call, Exit, Head, Need, Output, Park, Part, Request, Trail
-from lookahead.core.nodes import Ended
+from lookahead.core.messages import ALONE, Call, Exit, Head, Need, Park, Part, Request, Trail
 from lookahead.dialects.hints import hints_of
 from lookahead.dialects.reader import Reader
 from lookahead.record import trail
@@ -219,14 +219,14 @@ async def test_notes_that_every_attempt_adds_are_no_progress(start_rig):
     for number in range(3):
         attempt = await rig.next_attempt()
         attempt.send(Trail(number, (trail.encode(trail.Attempt(trail.VERSION)),)))
-        attempt.channel.send(Ended("run", attempt.assign.epoch, "it was killed", blame=True))
+        attempt.crash("it was killed", blame=True)
     assert (await asyncio.wait_for(rig.result("run"), 100))[0].state == "failed"
 
 
 async def test_a_fault_in_one_attempt_leaves_its_runners_other_runs_alone(start_rig):
     rig = await start_rig(patch="import logging; logging.getLogger('lookahead.gateway.runs.attempt').disabled = True")
     bad, good = await rig.begin("bad"), await rig.begin("good")
-    bad.send(Output(1, 100, b"after a gap"))
+    bad.line.tell(Save(0, ((int(Kind.PLACE), "", 9, b""),), True))
     assert (await rig.next_attempt()).assign.run == "bad"
     good.finish(b"fine")
     run, output = await rig.result("good")

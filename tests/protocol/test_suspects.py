@@ -1,7 +1,5 @@
 """A run whose runner has died is under suspicion only until it has got further."""
 
-from lookahead.core.nodes import Ended
-
 
 async def test_a_cleared_run_stays_cleared_when_it_starts_again_for_another_reason(start_rig, start_sim):
     sim, rig = start_sim(), await start_rig()
@@ -11,5 +9,5 @@ async def test_a_cleared_run_stays_cleared_when_it_starts_again_for_another_reas
     second = await rig.next_attempt()
     assert second.assign.suspect
     await second.ask(sim.url, "key")
-    second.channel.send(Ended("run", second.assign.epoch, "its runner had no room", False))
+    second.crash("its runner had no room", blame=False)
     assert not (await rig.next_attempt()).assign.suspect

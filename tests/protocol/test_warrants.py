@@ -9,7 +9,7 @@ from lookahead.core import machine
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Identity
-from lookahead.core.nodes import FilePiece, Hello, Outcome, Unsent
+from lookahead.core.nodes import FilePiece, Hello, LateRows, Outcome
 from lookahead.gateway.front.sizing import cores_for
 from lookahead.gateway.front.warrants import Warrants
 from lookahead.gateway.members.fleet import Fleet, Machine, Runner
@@ -36,7 +36,7 @@ def holding(*tickets):
     return held
 
 
-@pytest.mark.parametrize("news", [Gone("a", 3), Unsent("a", "key", 4), Outcome("a", (), 3)])
+@pytest.mark.parametrize("news", [Gone("a", 3), LateRows("a", 3, 0, ()), Outcome("a", (), 3)])
 def test_news_of_a_run_needs_its_ticket_at_any_gateway(news):
     assert gateway().believed(runner(), holding(gateway().ticket("one", "a", 3)).attach(news)) == news
     wrong = [gateway().ticket(*each) for each in (("two", "a", 3), ("one", "a", 5))]

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from support.stand_in_runner import JOB
 
-from lookahead.calls.hub import Hub
+from lookahead.calls.home import Home
 from lookahead.calls.line import Leg, Line
 from lookahead.core.messages import Arrived, Call, Need, Output, Part, Request, Trail
 from lookahead.core.nodes import Assign, Doing, Resting
@@ -30,7 +30,7 @@ def watched(crashes):
             witness.is_cleared()
 
     assign = Assign("run", 1, JOB, {}, {}, (), (), True, suspect=crashes.suspicions > 0)
-    stay = Stay(Hub(None, {}), Line(Leg(hear, 1)), assign, Record(), lambda _: None)
+    stay = Stay(Home(), Line(Leg(hear, 1)), assign, Record(), lambda _: None)
     stay.session = SimpleNamespace(receive=lambda _: None)
     return witness, stay
 

@@ -1,4 +1,4 @@
-"""What a runner can tell of a side effect whose gateway is lost."""
+"""What a script on a runner waits for, and what is recorded of it."""
 
 import asyncio
 import os
@@ -7,42 +7,9 @@ import signal
 import pytest
 from support.scripts import NO_STALLS
 
+from lookahead.calls.line import Question, Reply
 from lookahead.core.messages import Arrived, Exit, Head, Kept, Need, Part, Trail
-from lookahead.core.nodes import GoAhead, Hello, Outcome, Unsent
-
-NOTIFY = """
-    import httpx, os
-    httpx.post(os.environ["AGENT_URL"] + "/tools/notify", json={}, timeout=600, trust_env=False)
-    print("went on")
-"""
-
-
-async def test_an_outcome_that_the_lost_gateway_had_not_saved_goes_to_the_next(gateway, sim):
-    head = Head(200, "OK", ())
-    unsaved, saved, cut = attempts = [gateway.start(NOTIFY, env={"AGENT_URL": sim.url}) for _ in range(3)]
-    keys = [(await attempt.first(Need)).key for attempt in attempts]
-    parts = Part(keys[0], 0, b"o", False, head), Part(keys[0], 1, b"k", True)
-    for message in (*map(Arrived, parts), Kept(keys[0], 0)):
-        unsaved.send(message)
-    cut.send(Arrived(Part(keys[2], 0, b"o", False, head)))
-    saved.send(Arrived(Part(keys[1], 0, b"ok", True, head)))
-    saved.send(Kept(keys[1], 0))
-    assert await saved.output() == "went on\n"
-    gateway.channel.abort()
-    await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Outcome]) >= 2)
-    assert set(gateway.messages[Outcome]) == {Outcome(unsaved.assign.run, parts, unsaved.assign.epoch)}
-    assert not unsaved.text()
-
-
-async def test_it_vouches_that_a_side_effect_never_left_only_if_it_gave_no_go_ahead(gateway, sim):
-    held, let_go = attempts = [gateway.start(NOTIFY, env={"AGENT_URL": sim.url}) for _ in range(2)]
-    keys = [(await attempt.first(Need)).key for attempt in attempts]
-    let_go.send(GoAhead(keys[1]))
-    assert await let_go.first(GoAhead) == GoAhead(keys[1])
-    gateway.channel.abort()
-    await gateway.until(lambda: len(gateway.messages[Hello]) == 2 and len(gateway.messages[Unsent]) >= 2)
-    assert set(gateway.messages[Unsent]) == {Unsent(held.assign.run, keys[0], held.assign.epoch)}
-
+from lookahead.core.nodes import ShowFlights
 
 ASK = """
     import httpx, os, time, lookahead
@@ -86,8 +53,8 @@ async def test_an_early_lookup_is_taken_only_once_its_step_is_saved(gateway, sim
     key, script = (await first.first(Need)).key, int(await attempt.line())
     for message in Arrived(Part(key, 0, b"", True, Head(200, "OK", (("Content-Length", "0"),)))), Kept(key, 0):
         attempt.send(message)
-    attempt.send(GoAhead("echoed once those have come"))
-    await attempt.first(GoAhead)
+    attempt.send(Question(0, ShowFlights()))  # It is answered once those have come.
+    await attempt.first(Reply)
     attempt.messages.clear()
     send, attempt.send = attempt.send, (withheld := []).append
     os.kill(script, signal.SIGUSR1)

@@ -1,6 +1,7 @@
 """A real runner process, and a gateway whose every message the test decides.
 
-It says that all is saved, and gives no call a slot. The runner also shows it what each script asks of its session.
+It says that all is saved, and gives no call a slot. The runner also shows it what each script asks of its session,
+and lets it answer in the session's place.
 """
 
 import asyncio
@@ -48,12 +49,17 @@ from lookahead.core.config import Config, Node
 from lookahead.runner.node import main
 from lookahead.runner.pressure import Reading
 from lookahead.runner.setup import drop_variables, setup_from
+from lookahead.runner.attempt import Attempt
 from lookahead.runner.stay import Stay
 def show(self, message, receive=Stay.receive):
     if type(message).__name__ in ("Need", "Plan", "Put", "Asleep", "Closed"):
         self._line.tell(message)
+    elif type(message).__name__ == "Trail" and message.awaited:
+        self._line.tell(message._replace(entries=()))
     receive(self, message)
-Stay.receive = show
+def answer(self, message, receive=Attempt.receive):
+    (Attempt._to_agent if type(message).__name__ in ("Arrived", "Kept", "Granted") else receive)(self, message)
+Stay.receive, Attempt.receive = show, answer
 Reading.is_crowded = False  # Other work on this machine must not switch looking ahead off.
 gateway = Node("gateway1", "gateway", "127.0.0.1", "127.0.0.1", {"channel": int(sys.argv[1])}, "")
 runner = Node(os.path.basename(sys.argv[2]), "runner", "127.0.0.1", "127.0.0.1", {}, sys.argv[2], int(sys.argv[3]))
@@ -65,7 +71,6 @@ main(setup_from(Config("", secret, (gateway, runner), {}), runner))
 class Attempt:
     def __init__(self, gateway, assign):
         self.gateway, self.assign, self.messages = gateway, assign, []
-        self.serve = None  # Takes whatever is not about saving.
 
     def of(self, *kinds):
         return [message for message in self.messages if type(message) in kinds]
@@ -192,14 +197,12 @@ class StandInGateway:
                 attempt.send(Stored(inner.number))
                 if inner.ending:
                     self.channel.send(Revoke(message.run, message.epoch))
-            elif attempt.serve:
-                attempt.serve(inner)
 
 
 def _contents(save):
     for row in (Row(*row) for row in save.rows):
         if row.kind == Kind.TRAIL:
-            yield Trail(row.number, tuple(Record([row._replace(number=0)]).trail))
+            yield Trail(row.number, tuple(Record([row._replace(number=0)]).trail), awaited=False)
         elif row.kind == Kind.OUTPUT:
             yield Output(int(row.key), row.number, row.data)
     if save.ending:

@@ -14,7 +14,7 @@ import tomlkit
 from lookahead.client.gateways import Gateways
 from lookahead.core import bundle, config
 from lookahead.core.job import Job
-from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request
+from lookahead.core.messages import Arrived, Call, Exit, Granted, Guess, Kept, Need, Output, Park, Plan, Request
 from lookahead.core.nodes import Beat, Envelope, Hello
 from lookahead.runner import attempt, node
 from lookahead.runner.pressure import Reading
@@ -41,7 +41,7 @@ class StandInAttempt(attempt.Attempt):
     def __init__(self, runner, link, *args, **options):
         super().__init__(*args, **options)
         self.runner, self.gateway, self.channel = runner, link.channel.name, link.channel
-        self._parts, self._waits = {}, {}
+        self._parts, self._waits, self.granted = {}, {}, []
         self._agent = Mock(from_gateway=self.hear, is_passing=False, close=dict)
         self._killed = asyncio.Event()
 
@@ -79,6 +79,8 @@ class StandInAttempt(attempt.Attempt):
     def hear(self, message):
         if type(message) is Arrived:
             self._parts.setdefault(message.part.key, []).append(message.part)
+        elif type(message) is Granted:
+            self.granted.append(message.key)
         elif type(message) is Park:
             self._wait(message.key).set_result(message)
         elif type(message) is Kept and message.key in self._parts:
@@ -204,6 +206,10 @@ class StandInRunner(node.Runner):
         with mock.patch.object(node, "Attempt", start):
             super()._accept(link, assign)
 
+    def _forget(self, attempt, link):
+        if not self._tasks[0].cancelling():
+            super()._forget(attempt, link)
+
     def owe(self, news):
         self._links.deliver(news)
 
@@ -217,7 +223,7 @@ class StandInRunner(node.Runner):
 
     def die(self):
         self.silent = True
-        for task in (*self._tasks, *self._hub.tasks):
+        for task in (*self._tasks, *self._hub.tasks, *self._attempts.values(), *self._seeing_out.values()):
             task.cancel()
         for wire in self._wires:
             wire.abort()

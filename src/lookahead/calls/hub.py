@@ -1,37 +1,23 @@
-"""What all the sessions of one gateway share: quotas, hosts, connections and the way to the store."""
+"""What serves sessions from the far end of their lines: the quotas, and the way to the store.
+
+A gateway has one. So has a local run, whose hub is the home of its session too.
+"""
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Mapping
-from typing import Protocol
 
-from lookahead.calls.bulk import Bulk
-from lookahead.calls.history import History
-from lookahead.calls.holdings import Holdings
-from lookahead.calls.likeness import Answers
+from lookahead.calls.home import Home
 from lookahead.calls.providers import Providers
 from lookahead.calls.saver import Saver
-from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 from lookahead.store.base import Store
 from lookahead.store.debt import Debts
 from lookahead.store.record import Span
-from lookahead.upstream.client import Upstream
 
 
-class Hosted(Protocol):
-    """A session, as the hub sees it."""
-
-    run: str
-    epoch: int
-    owner: Owner
-    detached: bool
-
-    def detach(self) -> None: ...
-
-
-class Hub(Providers):
+class Hub(Providers, Home):
     def __init__(
         self,
         store: Store,
@@ -49,17 +35,12 @@ class Hub(Providers):
         super().__init__(limits, may_send, on_wait, newcomers)
         self.store = store
         self.saved_seconds = 0.0  # The headway of all its runs.
-        self.holdings, self.answers = Holdings(), Answers()
         self.store_lead: float | None = None  # Of the store's wall clock over this machine's monotonic one.
         self.opened: str | None = None  # As `core.addresses.opened_to_teams` gives it.
-        self.upstream = Upstream()
-        self.contact = self.upstream.contact
         self.debts: Debts | None = None
         self.debt_looks: dict[str, asyncio.Future[bool] | None] = {}  # By creditor: see `debt_line`.
-        self.sessions: dict[str, Hosted] = {}  # The latest of each run, while it has anything to hand over.
         self.on_span: Callable[[str, Span], None] | None = None
         self.saver = Saver(store, self.counters, lanes)
-        self.bulk, self.history = Bulk(), History()
 
     def count(self, run: str, span: Span) -> None:
         counters: dict[str, float] = self.counters  # type: ignore[assignment]
@@ -76,11 +57,5 @@ class Hub(Providers):
 
     async def close(self) -> None:
         """Hang up on everything, and save nothing more."""
-        for session in list(self.sessions.values()):
-            session.detach()
-        tasks = list(self.tasks)
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await super().close()
         self.saver.close()
-        self.upstream.close()

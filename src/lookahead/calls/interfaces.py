@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
-from lookahead.calls.hub import Hub
+from lookahead.calls.home import Home
 from lookahead.calls.leftovers import Leftovers
 from lookahead.calls.outlets import Outlet
 from lookahead.calls.prefixes import Prompt
@@ -99,7 +99,7 @@ class Pausable(Protocol):
 class FlightSession(Protocol[F]):
     """A session, as its flights see it."""
 
-    hub: Hub
+    hub: Home
     run: str
     attempt: tuple[str, int]
     owner: Owner

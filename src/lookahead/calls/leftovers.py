@@ -20,10 +20,11 @@ from collections.abc import Coroutine
 from typing import Any, Protocol
 
 from lookahead.calls.debt_line import DebtLine
-from lookahead.calls.hub import Hub
+from lookahead.calls.home import Home
 from lookahead.calls.line import Line
 from lookahead.calls.outlets import Outlet, Passage, Undelivered
 from lookahead.calls.recorder import Recorder
+from lookahead.calls.slots import Slots
 from lookahead.calls.stored_answers import TIMEOUT, IdFinder, creditor_of, debt_name, deletion_of
 from lookahead.core.messages import Part, Request
 from lookahead.store.debt import Debt, Debts
@@ -34,7 +35,8 @@ _AT_ONCE = 16  # Deletions of what earlier runs have left.
 
 
 class _Session(Protocol):
-    hub: Hub
+    hub: Home
+    slots: Slots
     attempt: tuple[str, int]
     line: Line
     outlet: Outlet
@@ -113,7 +115,7 @@ class Leftovers:
         """Wait until none is left, but no longer than a call may take."""
         if self._open:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._none_left.wait(), self._hub.longest_call + TIMEOUT)
+                await asyncio.wait_for(self._none_left.wait(), self._session.slots.longest_call + TIMEOUT)
 
     def _start(self, work: Coroutine[Any, Any, Any]) -> None:
         self._open.add(task := self._hub.watch(asyncio.create_task(work)))
@@ -135,7 +137,7 @@ class Leftovers:
         """The first goes alone and a refusal ends the work, so a provider that deletes nothing costs one request."""
         debts = []
         with contextlib.suppress(TimeoutError):  # The script may never have another gateway.
-            debts = await asyncio.wait_for(self._debts.abandoned(creditor), self._hub.longest_call)
+            debts = await asyncio.wait_for(self._debts.abandoned(creditor), self._session.slots.longest_call)
         random.shuffle(debts)  # One that is always refused must not always be first.
         paid, count, is_paying = 0, 1, True
         while is_paying and paid < len(debts):
@@ -155,7 +157,9 @@ class Leftovers:
         if is_refused:
             self._session.recorder.count("stored_guesses_not_deleted")
             _log.warning("an unused guess could not be deleted at %s", request.url.partition("?")[0])
-        may_be_unfinished = status == 404 and debt.age < self._hub.longest_call  # It may be stored only when it ends.
+        may_be_unfinished = (
+            status == 404 and debt.age < self._session.slots.longest_call
+        )  # It may be stored only when it ends.
         if is_refused or may_be_unfinished:
             self._debts.leave(debt)
         else:

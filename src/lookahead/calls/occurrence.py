@@ -533,7 +533,7 @@ class Occurrence:
 
     def _move(self, state: State) -> None:
         if state not in MOVES[self.state]:  # The tests make this fatal. Here it must not stop the gateway's other runs.
-            self.session.hub.counters["illegal_moves"] += 1
+            self.session.recorder.count("illegal_moves")
             _log.error("call %s of run %r went from %s to %s", self.key, self.session.run, self.state.name, state.name)
         if self.state is State.HELD:
             seconds = time.monotonic() - self._held_at

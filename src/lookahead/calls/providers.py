@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import functools
 import heapq
 from collections import Counter
@@ -12,6 +11,7 @@ from typing import Any, NamedTuple, Protocol
 from lookahead.calls.bookings import Terms, Where
 from lookahead.calls.couriers import Couriers
 from lookahead.calls.gate import Gate
+from lookahead.calls.home import Chores
 from lookahead.calls.hosts import Host
 from lookahead.calls.ledger import Ledger
 from lookahead.calls.prefixes import Prefixes
@@ -45,7 +45,7 @@ class Patron(Protocol):
     def tell(self, message: Any) -> None: ...
 
 
-class Providers:
+class Providers(Chores):
     def __init__(
         self,
         limits: Mapping[str, Limit],
@@ -57,13 +57,13 @@ class Providers:
 
         `on_wait` gets the name of a quota that something has to wait for. `newcomers` is as in `Quota`.
         """
+        super().__init__()
         self.may_send, self._on_wait, self._newcomers = may_send, on_wait, newcomers
         self.gates: dict[str, Gate] = {}
         self.unlimited = Gate(Limit(), may_send)
         self.longest_call = LONGEST_CALL  # For how long a server may work on a call whose end cannot be seen.
         self.ledger: Ledger | None = None  # Only on a cluster.
         self.couriers, self.prefixes = Couriers(), Prefixes()
-        self.tasks: set[asyncio.Task[None]] = set()
         self.counters: Counter[str] = Counter()  # Those named `..._seconds` count in floats.
         self.on_news: Callable[[], None] | None = None  # Other gateways should have the `signals` at once.
         self.on_doubt: Callable[[], Awaitable[None]] | None = None  # Returns after a fresh `hear`.
@@ -173,12 +173,6 @@ class Providers:
         gate.quota.congestion.hear(self._me, theirs, gate.now())
         if theirs or gate.quota.is_short():
             gate.stir()
-
-    def watch(self, task: asyncio.Task[None]) -> asyncio.Task[None]:
-        """Keep a task alive until it ends or the gateway stops."""
-        self.tasks.add(task)
-        task.add_done_callback(self.tasks.discard)
-        return task
 
     def call_off(self) -> None:
         """Hang up on every call whose slot that frees, if it can be sent again without the script's knowing."""

@@ -14,6 +14,7 @@ from lookahead.calls.clearance import Clearance
 from lookahead.calls.counterpart import Counterpart
 from lookahead.calls.delays import Delays
 from lookahead.calls.flight import Flight
+from lookahead.calls.home import Home
 from lookahead.calls.hub import Hub
 from lookahead.calls.leftovers import Leftovers
 from lookahead.calls.line import Line, joined_lines
@@ -97,7 +98,7 @@ def _sendable(request: Request | None) -> Request | None:
 class Session:
     def __init__(
         self,
-        hub: Hub,
+        hub: Home,
         run: str,
         epoch: int,
         send: Callable[[Any], None],
@@ -109,19 +110,19 @@ class Session:
         """`send` reaches the attempt's agent, and must not call back into the session.
 
         `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
-        says what became of it, or never will, and says whether a silent node could still send it. With it, each side
-        effect waits for its runner's `GoAhead`, so a runner that has given none can vouch that it never left.
-        With no `line` to a gateway, the session is served in this process. `epoch` is the one that starts the script.
+        says what became of it, or never will, and says whether a silent node could still send it.
+        With no `line` to a gateway, its `hub` serves the session too. `epoch` is the one that starts the script.
         """
         self.hub, self.run, self.epoch, self.owner = hub, run, epoch, owner
         self.attempt = run, epoch
         self.counterpart: Counterpart | None = None  # If that is in this process.
         if line is None:
+            assert isinstance(hub, Hub)
             line, far = joined_lines(epoch)
             self.counterpart = Counterpart(hub, far, run, epoch, owner)
         self.line, self.slots = line, Slots(line, run, hub.holdings)
         if self.counterpart:
-            self.slots.obey(hub.terms)
+            self.slots.obey(self.counterpart.hub.terms)
         self.outlet: Outlet = Direct(hub.upstream, self.attempt)
         self.recorder = Recorder(line, epoch, self._fenced)
         self.timeline = Timeline(self.recorder, self.recorder.count)

@@ -62,7 +62,7 @@ class Beat(NamedTuple):
     draining: bool = False
     finishing: tuple[
         str, ...
-    ] = ()  # Runs whose attempt was cut off, and for which an `Outcome` or `Unsent` is still to come.
+    ] = ()  # Runs whose attempt was cut off, and for which what became of a side effect is still to come.
     capacity: int | None = None  # Replaces that in `Hello`: the runners of one machine share its memory.
     load: float = 0.0  # Threads that run or wait to, for each core of its machine. Above 1, they are waiting.
     suspects: int = 0  # Its attempts that are under suspicion: see `Assign`.
@@ -103,15 +103,6 @@ class Outcome(NamedTuple):
     run: str
     parts: tuple[Part, ...]
     epoch: int = 0  # That attempt's. The outcome counts only if the call has had no intent since.
-
-
-@record
-class Unsent(NamedTuple):
-    """This attempt was cut off before it let this side effect go, and never will. Any gateway takes it."""
-
-    run: str
-    key: str
-    epoch: int
 
 
 @record
@@ -315,30 +306,18 @@ class Revoke(NamedTuple):
 class OutcomeKept(NamedTuple):
     run: str
     key: str
-    epoch: int = 0  # That of an `Unsent`, minus that of an `Outcome`, or the `born` of a `Gone`.
+    epoch: int = 0  # That of `LateRows`, minus that of an `Outcome`, or the `born` of a `Gone`.
 
 
-def receipt_for(news: Outcome | Unsent | Gone | LateRows) -> OutcomeKept:
+def receipt_for(news: Outcome | Gone | LateRows) -> OutcomeKept:
     if isinstance(news, LateRows):
         return OutcomeKept(news.run, f"#{news.number}", news.epoch)
     if isinstance(news, Gone):
         return OutcomeKept(news.run, "", news.born)
-    if isinstance(news, Unsent):
-        return OutcomeKept(*news)
     return OutcomeKept(news.run, news.parts[0].key, -news.epoch)
 
 
 # Both ways.
-
-
-@record
-class GoAhead(NamedTuple):
-    """In an `Envelope`. The gateway has saved a side effect's intent and connected, and sends it once this is back.
-
-    A gateway that has lost touch with the store also asks so before a read, under a key that is no call's.
-    """
-
-    key: str
 
 
 @record

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from lookahead.calls.holdings import Holdings
-from lookahead.calls.hub import Hub
+from lookahead.calls.home import Home
 from lookahead.core import machine
 from lookahead.core.errors import UsageError
 from lookahead.core.handover import Gone
@@ -74,9 +74,7 @@ class Runner:
         self._crew = Crew(self._boot)
         self._pulse = Pulse(self._roster, self._boot)
         self._links = Links(Holdings(self._disk or self._boot, self._boot))
-        self._hub = Hub(None, {})  # type: ignore[arg-type]
-        self._hub.holdings = self._links.holdings
-        self._hub.upstream = Upstream(may_muffle=False, may_bind=False)
+        self._hub = Home(self._links.holdings, Upstream(may_muffle=False, may_bind=False))
         self._relays = RelayLinks(lambda: self._roster.membership.identity, self._roster.connect_relay)
         self._exits = Exits(self._node.name, self._relays, self._hub.upstream, self._node.sends_calls)
         self._harvester = Harvester(Courier(self._links.channel_of))

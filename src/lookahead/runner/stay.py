@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lookahead.calls.flight import Flight
-from lookahead.calls.hub import Hub
+from lookahead.calls.home import Home
 from lookahead.calls.line import Leg, Line
 from lookahead.calls.recorder import SaveLate
 from lookahead.calls.safe_places import KnownPlaces
@@ -45,7 +45,7 @@ _FLUSH_SECONDS = 0.5  # For which the web page waits for the timeline to be save
 
 
 class Stay:
-    def __init__(self, hub: Hub, line: Line, assign: Assign, record: Record, to_agent: Callable[[Any], None]) -> None:
+    def __init__(self, hub: Home, line: Line, assign: Assign, record: Record, to_agent: Callable[[Any], None]) -> None:
         """`to_agent` must not call back into this."""
         job = assign.job
         self._hub, self._line, self._to_agent = hub, line, to_agent

@@ -13,7 +13,7 @@ from lookahead.core.callers import Caller
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Dismissed, Identity, Roll, Ticket, Ticketed, listed_gateways, ticket_for
-from lookahead.core.nodes import FilePiece, LateRows, Outcome, Unsent
+from lookahead.core.nodes import FilePiece, LateRows, Outcome
 from lookahead.gateway.front.tokens import Tokens
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.peers import Peers
@@ -66,7 +66,7 @@ class Warrants:
             return message if message in held else None
         if type(message) is LateRows:
             return message if message[:2] in held else None
-        if type(message) in (Outcome, Unsent):
+        if type(message) is Outcome:
             return message if any(run == message.run and born <= message.epoch for run, born in held) else None
         return message
 

@@ -15,7 +15,7 @@ from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
 from lookahead.core.messages import Part
-from lookahead.core.nodes import Outcome, OutcomeKept, Unsent, receipt_for
+from lookahead.core.nodes import Outcome, OutcomeKept, receipt_for
 from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.members.actors import Actors
 from lookahead.gateway.members.fleet import Fleet, Runner
@@ -123,7 +123,7 @@ class Outcomes:
             await asyncio.sleep(_POLL_SECONDS)
         return False
 
-    def save(self, runner: Runner, news: Outcome | Unsent | Gone) -> None:
+    def save(self, runner: Runner, news: Outcome | Gone) -> None:
         which = receipt_for(news)
         if which in self._saving:
             return
@@ -131,10 +131,8 @@ class Outcomes:
         draft = self._saver.draft(news.run, -abs(which.epoch))
         if isinstance(news, Outcome):
             rows = [part_row(part, True) for part in news.parts]
-        elif isinstance(news, Gone):
-            rows = [Row(Kind.GONE, which.key, which.epoch, str(time.time()).encode())]
         else:
-            rows = [Row(Kind.UNSENT, which.key, which.epoch, b"")]
+            rows = [Row(Kind.GONE, which.key, which.epoch, str(time.time()).encode())]
         draft.rows += rows
         draft.size += sum(len(row.data) for row in rows)
         draft.waiters += [lambda _: self._saving.discard(which), lambda _: runner.channel.send(which)]
