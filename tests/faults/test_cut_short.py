@@ -47,7 +47,7 @@ def server():
 
 def kill_all_and_resume(place):
     if nodes := getattr(place, "nodes", None):
-        names = nodes.named("runner") + nodes.named("gateway")
+        names = nodes.named("runner") + nodes.named("gateway") + nodes.named("relay")
         nodes.signal(names, signal.SIGKILL)
         place.process.kill()
         nodes.start(names, wait=True)
@@ -178,7 +178,7 @@ def test_a_waiting_submit_that_has_missed_a_settlement_does_not_pass_two_tries_o
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True)"))
     assert [clustered.process.stdout.readline() for _ in range(2)] == ["1.0\n", "1.1\n"]
     clustered.process.send_signal(signal.SIGSTOP)
-    names = clustered.nodes.named("runner") + clustered.nodes.named("gateway")
+    names = [name for role in ("runner", "gateway", "relay") for name in clustered.nodes.named(role)]
     clustered.nodes.signal(names, signal.SIGKILL)
     clustered.nodes.start(names, wait=True)
     wait_until(lambda: "parked" in clustered.cli("show").stdout, 200)
@@ -255,13 +255,16 @@ def test_streams_that_threads_were_only_gathering_are_asked_again(place, server,
     assert len(place.calls()) == 1 and place.cli("verify").code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of the stream dies with its gateway")
-def test_a_script_that_is_reading_a_stream_lives_through_its_gateways_death(clustered, server):
+DIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of the stream dies with its relay")
+
+
+@pytest.mark.parametrize("role", ["gateway", pytest.param("relay", marks=DIES)])
+def test_a_script_that_is_reading_a_stream_lives_through_a_nodes_death(clustered, server, role):
     clustered.start(STREAM.format(url=server.url, use="print(word, flush=True), seen(word)"))
     wait_until(lambda: len(clustered.seen()) == 2)
-    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    clustered.nodes.signal(victims := clustered.nodes.named(role), signal.SIGKILL)
     server.ended.set()
-    clustered.nodes.start(gateways, wait=True)
+    clustered.nodes.start(victims, wait=True)
     assert clustered.finish() == "1.0\n1.1\n1.2\n"
 
 

@@ -261,7 +261,7 @@ def endless():
         server.shutdown()
 
 
-def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_connecting_for(clustered):
+def test_a_relay_that_wakes_after_its_runner_has_left_it_sends_no_request_that_it_was_connecting_for(clustered):
     def is_connecting(pid):
         return any(each.raddr == address for each in psutil.Process(pid).net_connections())
 
@@ -269,9 +269,9 @@ def test_a_gateway_that_wakes_after_a_takeover_sends_no_request_that_it_was_conn
         address, nodes = server.getsockname(), clustered.nodes  # The backlog is full, so connecting takes a while.
         server.settimeout(200)
         url = "http://{}:{}".format(*address)
-        get = f"http.get('{url}', headers=dict(Authorization='Negotiate x'))"  # Only a gateway sends a sign-in.
+        get = f"http.get('{url}', headers=dict(Authorization='Negotiate x'))"  # Only a relay sends a sign-in.
         clustered.start(f"print(tool(prefetch=True, quota='model')(lambda: {get}.status_code)())")
-        pids = {name: nodes.nodes()[name]["pid"] for name in nodes.named("gateway")}
+        pids = {name: nodes.nodes()[name]["pid"] for name in nodes.named("relay")}
         nodes.signal(paused := wait_until(lambda: [n for n, pid in pids.items() if is_connecting(pid)]), signal.SIGSTOP)
         [port] = [
             each.laddr.port for each in psutil.Process(pids[paused[0]]).net_connections() if each.raddr == address
@@ -316,8 +316,8 @@ def test_a_cut_stream_that_has_been_used_is_not_asked_again(clustered, endless, 
     key = wait_until(lambda: list(Client(clustered.nodes.config).record(clustered.run).parts))[0]
     saved = len(Client(clustered.nodes.config).record(clustered.run).parts[key])
     wait_until(lambda: len(Client(clustered.nodes.config).record(clustered.run).parts[key]) > saved + 5)
-    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
-    clustered.nodes.start(gateways, wait=True)
+    clustered.nodes.signal(relays := clustered.nodes.named("relay"), signal.SIGKILL)
+    clustered.nodes.start(relays, wait=True)
     clustered.finish(PARKED)
     assert "streamed answer" in clustered.stderr
 

@@ -78,13 +78,24 @@ def test_settling_frees_a_parked_run_and_keeps_the_call_id(place, verdict, sent)
     assert second["text"] == "second" and second["id"] != call_id
 
 
-def test_a_run_whose_gateway_dies_inside_a_side_effect_parks_and_names_the_call_id(clustered):
+def test_a_run_whose_gateway_dies_inside_a_side_effect_goes_on(clustered):
     gateways = clustered.nodes.named("gateway")
     clustered.steps("hold")
     clustered.start("print(notify('first'))")
     clustered.await_call("first")
     clustered.nodes.signal(gateways, signal.SIGKILL)
+    clustered.scripts.sim.release()
     clustered.nodes.start(gateways, wait=True)
+    assert clustered.finish() == "200\n" and len(clustered.calls()) == 1
+
+
+def test_a_run_whose_relay_dies_inside_a_side_effect_parks_and_names_the_call_id(clustered):
+    relays = clustered.nodes.named("relay")
+    clustered.steps("hold")
+    clustered.start("print(notify('first'))")
+    clustered.await_call("first")
+    clustered.nodes.signal(relays, signal.SIGKILL)
+    clustered.nodes.start(relays, wait=True)
     clustered.finish(PARKED)
     clustered.scripts.sim.release()
     (call,) = clustered.calls()
@@ -268,7 +279,7 @@ def test_with_a_quota_of_one_a_wrong_guess_gives_way(place):
     assert place.finish() == "200\n"
 
 
-@pytest.mark.parametrize("end", ["cancel", "runner", "gateway"])
+@pytest.mark.parametrize("end", ["cancel", "runner", "gateway", "relay"])
 def test_with_a_quota_of_one_the_next_run_is_admitted_after_a_cancel_or_a_death(clustered, end):
     nodes, second = clustered.nodes, type(clustered)(clustered.scripts, clustered.nodes)
     clustered.steps("hold" if end == "cancel" else {"seconds": 3})

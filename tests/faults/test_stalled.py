@@ -1,8 +1,9 @@
-"""Scripts with timeouts and deadlines, while the cluster's store or gateways stand still."""
+"""Scripts with timeouts and deadlines, while the cluster's store, gateways or relays stand still."""
 
 import signal
 import time
 
+import pytest
 from support.waiting import wait_until
 
 from lookahead.core.errors import PARKED
@@ -26,7 +27,7 @@ def test_a_request_times_out_by_what_its_server_did_while_the_store_stalls(clust
     clustered.start(TIMED_REQUEST)
     clustered.await_call("slow")
     clustered.nodes.signal(stores, signal.SIGSTOP)
-    wait_until(lambda: "end" in clustered.calls()[0], 25, "the gateway to hang up")
+    wait_until(lambda: "end" in clustered.calls()[0], 25, "its sender to hang up")
     clustered.nodes.signal(stores, signal.SIGCONT)
     clustered.scripts.sim.release()
     assert clustered.finish() == "timed out\n"
@@ -86,8 +87,8 @@ HARMLESS = {
 }
 
 
-def stall_each(clustered, sources):
-    """Start a run for each source, and stall the gateways while the server holds its first side effect."""
+def stall_each(clustered, sources, role="gateway"):
+    """Start a run for each source, and stall the nodes of a role while the server holds its first side effect."""
     runs = {name: type(clustered)(clustered.scripts, clustered.nodes) for name in sources}
     for number, (name, run) in enumerate(runs.items()):
         run.traces = run.traces.with_name(f"traces{number}")
@@ -97,14 +98,13 @@ def stall_each(clustered, sources):
         run.start()
     for run in runs.values():
         run.await_call("pay")
-    gateways = clustered.nodes.named("gateway")
-    clustered.nodes.signal(gateways, signal.SIGSTOP)
+    clustered.nodes.signal(stalled := clustered.nodes.named(role), signal.SIGSTOP)
     for run in runs.values():
         run.traces.with_suffix(".stalled").touch()
     time.sleep(2)  # At least as long as counts for a stall.
     wait_until(lambda: all(run.seen() for name, run in runs.items() if "keep" in sources[name] or name == "a timer"))
     clustered.scripts.sim.release()
-    clustered.nodes.signal(gateways, signal.SIGCONT)
+    clustered.nodes.signal(stalled, signal.SIGCONT)
     for run in runs.values():
         run.stdout, run.stderr = run.process.communicate(timeout=200)
     return runs
@@ -128,9 +128,10 @@ def test_a_script_that_only_waits_or_takes_times_goes_on_after_a_stall(clustered
     )
 
 
-def test_a_script_does_not_end_on_a_deadline_that_only_a_stall_made_it_miss(clustered):
+@pytest.mark.parametrize("role", ["gateway", "relay"])
+def test_a_script_does_not_end_on_a_deadline_that_only_a_stall_made_it_miss(clustered, role):
     source = "job = pool.submit(post, 'pay'); keep(time.time); print('paid' if job.done() else 'too late')"
-    run = stall_each(clustered, {"prints": source})["prints"]
+    run = stall_each(clustered, {"prints": source}, role)["prints"]
     assert run.process.returncode == PARKED or run.stdout == "paid\n"
 
 

@@ -1,4 +1,4 @@
-"""A node is lost while a gateway sends a script's requests, since they may be streams that the script uses."""
+"""A node is lost while a relay sends a script's requests, since they may be streams that the script uses."""
 
 import signal
 import threading
@@ -83,7 +83,7 @@ def finish_after_runners_death(model):
     return model.place.finish()
 
 
-def test_a_first_stream_that_is_printed_goes_on_at_the_gateway(model):
+def test_a_first_stream_that_is_printed_goes_on_at_the_relay(model):
     start(model, ["used"], PRINT)
     assert finish_after_runners_death(model) == "used1.0\nused1.1\nused1.2\n"
 
@@ -139,11 +139,11 @@ def test_a_line_that_writes_its_streams_to_an_open_shared_file_never_passes_for_
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="only appends count as a use of the answer, so it parks later")
-def test_a_stream_that_went_into_a_shared_file_is_not_asked_again_after_its_gateways_death(clustered, model):
+def test_a_stream_that_went_into_a_shared_file_is_not_asked_again_after_its_relays_death(clustered, model):
     start_writing(model, ["used"], "w")
-    clustered.nodes.signal(gateways := clustered.nodes.named("gateway"), signal.SIGKILL)
+    clustered.nodes.signal(relays := clustered.nodes.named("relay"), signal.SIGKILL)
     model.goes_on.set()
-    clustered.nodes.start(gateways, wait=True)
+    clustered.nodes.start(relays, wait=True)
     clustered.finish(75)
     assert model.heard == ["used"]
 
@@ -168,10 +168,10 @@ def test_later_runs_learn_where_streams_are_gathered_and_where_they_are_printed(
     with own_cluster("--runners=1", "--gateways=1") as cluster:
         clustered.flags = ["--cluster", cluster.config]
         senders = [sender(run) for run in ("first", "second", "third", "fourth", "prints", "sixth")]
-    assert senders == ["gateway"] * 3 + ["runner", "runner", "gateway"]
+    assert senders == ["relay"] * 3 + ["runner", "runner", "relay"]
 
 
-def test_a_printed_stream_is_finished_by_a_gateway_that_was_only_paused(own_cluster, start_sim, scripts):
+def test_a_printed_stream_is_finished_by_a_relay_that_was_only_paused(own_cluster, start_sim, scripts):
     (sim := start_sim()).script(["stall"], run="reader", tool="ask")
     source = """
 import os, httpx
@@ -188,15 +188,14 @@ def lines():
 for line in lines():
     print(line, flush=True)
 """
-    with own_cluster("--runners=1", "--gateways=2") as cluster:
+    with own_cluster("--runners=2", "--gateways=1") as cluster:
         (client := Client(cluster.config)).submit(scripts.write(source), run_id="reader", env=sim.env("reader"))
         wait_until(lambda: client.record("reader", [Kind.OUTPUT]).output[1])
-        [owner] = wait_until(
-            lambda: [it["name"] for it in client._backend._gateways.ask("nodes", "gateway") if it["running"]]
-        )
-        cluster.signal([owner], signal.SIGSTOP)
+        [place] = client.record("reader", [Kind.PLACE]).places.values()
+        cluster.signal(["relay1"], signal.SIGSTOP)
+        cluster.signal([place.runner], signal.SIGKILL)
         wait_until(lambda: len(client.record("reader", [Kind.PLACE]).places) > 1, 200)
-        cluster.signal([owner], signal.SIGCONT)
+        cluster.signal(["relay1"], signal.SIGCONT)
         sim.release()
         result = client.wait("reader")
         assert result.code == 0 and result.stdout.endswith(b"data: [DONE]\n") and len(sim.log("reader")) == 1
@@ -206,7 +205,7 @@ for line in lines():
         ]
 
 
-def test_a_dead_runners_guesses_that_the_gateway_has_sent_are_hung_up_on(own_cluster, scripts):
+def test_a_dead_runners_guesses_that_a_relay_has_sent_are_hung_up_on(own_cluster, scripts):
     source = """
 import sys, urllib.request
 from lookahead import tool

@@ -66,7 +66,9 @@ class Passage(Protocol):
 class Outlet(Protocol):
     """All the ways of one script."""
 
-    held_up_at: float  # When it last ceased to be `is_held_up`, by `time.monotonic`.
+    @property
+    def held_up_at(self) -> float:
+        """When it last ceased to be `is_held_up`, by `time.monotonic`."""
 
     @property
     def is_held_up(self) -> bool:

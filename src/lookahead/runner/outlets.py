@@ -121,12 +121,16 @@ class Outlets:
         self._pulls: dict[str, asyncio.Future[Part]] = {}
         self._carriers = itertools.count()
         self._held: set[object] = set()
-        self.held_up_at = -math.inf
+        self._held_until = -math.inf
         self._tasks: set[asyncio.Task[None]] = set()
 
     @property
     def is_held_up(self) -> bool:
-        return bool(self._held)
+        return bool(self._held) or any(passage.is_late for passage in self._out)
+
+    @property
+    def held_up_at(self) -> float:
+        return max([self._held_until, *(passage.back_at for passage in self._out)])
 
     def passage(
         self,
@@ -218,7 +222,7 @@ class Outlets:
             self._held.add(passage)
         elif passage in self._held:
             self._held.remove(passage)
-            self.held_up_at = self._loop.time()
+            self._held_until = self._loop.time()
 
     def note_out(self, passage: Relayed, is_out: bool) -> None:
         """Note whether a relay may have a try's connection."""
@@ -226,6 +230,7 @@ class Outlets:
             self._out.add(passage)
         else:
             self._out.discard(passage)
+            self._held_until = max(self._held_until, passage.back_at)
             self._loop.call_soon(self._leave_if_done)
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:

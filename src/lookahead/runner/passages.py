@@ -7,6 +7,7 @@ or a short pause loses nothing.
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, NamedTuple, Protocol, Unpack
@@ -64,6 +65,7 @@ class Relayed:
         self._loop = asyncio.get_running_loop()
         self._news: deque[Any] = deque()
         self._waiter: asyncio.Future[None] | None = None
+        self._sent_at = math.inf
         self._count = 0  # Of the parts that have been passed on.
         self._is_early = False
         self.is_stored = False  # It is a guess whose answer has to be deleted unless it is used.
@@ -87,6 +89,7 @@ class Relayed:
         self._link.follow(self._carrier.number, self._script.ticket, self._hear)
         self._link.channel.send(Carry(self._carrier.number, self._script.ticket, self.key, name, request, *terms))
         self._is_out = self._is_held = True
+        self._sent_at = self._loop.time()
         self._script.note_out(self, True)
         request = request._replace(body=b"")
         try:
@@ -120,6 +123,16 @@ class Relayed:
 
     def was_away(self, since: float) -> bool:
         return self._is_traced or self._link.was_away(since)
+
+    @property
+    def is_late(self) -> bool:
+        """Whether the script waits for it, and its relay seems to stand still."""
+        return not (self._is_early or self._is_traced) and self._link.is_late
+
+    @property
+    def back_at(self) -> float:
+        """When its relay last ceased to stand still while it was out."""
+        return self._link.back_at if self._link.back_at > self._sent_at and not self._is_early else -math.inf
 
     def release(self) -> None:
         """Let the relay forget the answer. A call that is being drained goes on.

@@ -36,7 +36,7 @@ class RelayLink:
         self._effects, self._reads = itertools.count(1), itertools.count(-1, -1)
         self._loop = asyncio.get_running_loop()
         self._heard_at = self._loop.time()  # Or when it was last idle, and so had nothing to say.
-        self._back_at = 0.0  # When the last gap in its words ended.
+        self.back_at = 0.0  # When the last gap in its words ended.
         self._silence, self._checked = 0.0, channel.heard
 
     @property
@@ -56,13 +56,17 @@ class RelayLink:
         self.scripts.pop(script, None)
         self.calls = {number: call for number, call in self.calls.items() if call[0] != script}
 
+    @property
+    def is_late(self) -> bool:
+        return self._loop.time() - self._heard_at > _LATE_SECONDS
+
     def was_away(self, since: float) -> bool:
         """Tell whether its relay has been silent since that time, or is late with a throb."""
-        return self._back_at > since or self._loop.time() - self._heard_at > _LATE_SECONDS
+        return self.back_at > since or self.is_late
 
     def hear(self, message: Any) -> None:
         now = self._loop.time()
-        self._back_at, self._heard_at = now if now - self._heard_at > _GAP_SECONDS else self._back_at, now
+        self.back_at, self._heard_at = now if now - self._heard_at > _GAP_SECONDS else self.back_at, now
         if type(message) is Throb:
             self.is_draining |= message.is_draining
             if message.wants_answer:
