@@ -74,7 +74,7 @@ def test_the_modules_of_script_import_each_other_one_way():
 
 def test_the_modules_of_gateway_and_calls_import_each_other_one_way():
     imports = imports_in("gateway") | imports_in("calls")
-    assert "lookahead.calls.interfaces" in imports["lookahead.calls.flight"]
+    assert "lookahead.calls.context" in imports["lookahead.calls.flight"]
     graphlib.TopologicalSorter(imports).prepare()
 
 

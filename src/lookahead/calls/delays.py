@@ -13,7 +13,7 @@ from collections.abc import Mapping
 
 from lookahead.calls.early_streams import MOMENT, seems_sent_at
 from lookahead.calls.flight import Flight
-from lookahead.calls.interfaces import FlightOwner
+from lookahead.calls.question import Question
 from lookahead.core.identity import OF_PROCESS
 from lookahead.core.messages import LEAST_DELAY, SERVED, UNDER_WAY
 
@@ -21,12 +21,12 @@ _MOST_KEPT = 4096
 
 
 class Delays:
-    def __init__(self, calls: Mapping[str, FlightOwner[Flight]]) -> None:
+    def __init__(self, calls: Mapping[str, Question[Flight]]) -> None:
         self._calls = calls
         self._ended: dict[str, tuple[float, float, float]] = {}  # When each of the latest was needed, left and ended.
         self._served: dict[str, tuple[float, float]] = {}  # When each of the latest was needed and answered.
 
-    def ended(self, call: FlightOwner[Flight]) -> None:
+    def ended(self, call: Question[Flight]) -> None:
         if served := _served(call):
             self._served[call.key] = served
             if len(self._served) > _MOST_KEPT:
@@ -71,13 +71,13 @@ class Delays:
         return sum(min(times[1], time.time()) - times[0] for times in map(self._times, keys.split()) if times)
 
 
-def _served(call: FlightOwner[Flight]) -> tuple[float, float] | None:
+def _served(call: Question[Flight]) -> tuple[float, float] | None:
     if call.needed_at is None or not call.flight:
         return None
     return call.needed_at, (call.done and call.flight.ended_at) or math.inf
 
 
-def _of(call: FlightOwner[Flight]) -> float:
+def _of(call: Question[Flight]) -> float:
     if call.needed_at is None or (call.done and not call.flight):
         return 0.0
     seconds = ((call.flight and seems_sent_at(call.flight)) or time.time()) - call.needed_at

@@ -10,6 +10,7 @@ from __future__ import annotations
 import time
 
 from lookahead.calls.flight import Flight
+from lookahead.calls.states import On
 from lookahead.calls.verdicts import Verdict
 
 MOMENT = 0.25  # Guesses that began together end together, so a failure is often this close. No model starts sooner.
@@ -103,7 +104,7 @@ def _awaits_usual_ending(flight: Flight) -> bool:
         if any(other is witness or 0 < other.started < flight.last_data_at for other in guesses):
             return True
         if not witness and (call := session.deferred_guess(scope)):
-            call.launch_now()
+            call.handle(On.CHOSEN)
             flight.witness = call.flight
             return True
     if flight.witness or not _is_suspect(flight):

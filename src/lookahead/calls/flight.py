@@ -12,12 +12,14 @@ import zlib
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from lookahead.calls import bookings, bulk
+from lookahead.calls import bookings, bulk, states
 from lookahead.calls.bookings import Ask, Bill, Consult, End, Grant, Quote, Scene, Signs
+from lookahead.calls.context import Context
 from lookahead.calls.echoes import Echoes
-from lookahead.calls.interfaces import FlightOwner, FlightSession
 from lookahead.calls.leftovers import Receipt
 from lookahead.calls.outlets import Passage, Undelivered
+from lookahead.calls.question import Came, GotSlot, NoSlot, Question, Reconsider, TimedOut
+from lookahead.calls.states import On
 from lookahead.calls.tariff import weight_of
 from lookahead.calls.tries import Stage, Try
 from lookahead.calls.verdicts import Verdict, may_be_load
@@ -57,10 +59,10 @@ def _may_time_out(reference: weakref.ref[Flight]) -> bool:
 class Flight(Try):
     """This process or a relay sends the request. With none, the script or its agent makes the call."""
 
-    def __init__(self, owner: FlightOwner[Flight], session: FlightSession[Flight]) -> None:
+    def __init__(self, owner: Question[Flight], session: Context[Flight]) -> None:
         shape = shape._replace(body=b"") if (shape := owner.request or owner.own) else None
         super().__init__(owner.key, owner.call, shape, owner.size, owner.order, session.waste(owner.call.quota).tariff)
-        self.owner: FlightOwner[Flight] | None = owner  # None once its answer is not wanted.
+        self.owner: Question[Flight] | None = owner  # None once its answer is not wanted.
         self.session, self._slots, self._clock = session, session.slots, session.slots.clock
         self.request: Request | None = owner.request  # Until it is sent.
         self.effect, self.scope, self._number = owner.effect, owner.scope, owner.number
@@ -120,7 +122,7 @@ class Flight(Try):
             is_metered=self.limit.has_rates,
         )  # fmt: skip
 
-    def _describe(self, owner: FlightOwner[Flight], number: int) -> Ask:
+    def _describe(self, owner: Question[Flight], number: int) -> Ask:
         size, order = self._size, self.order
         weight = weight_of(size, order, self.shape.url if self.shape else "")
         credit = math.inf if self.effect or not self.by_node else self.session.credit  # Those cannot be sent again.
@@ -213,30 +215,28 @@ class Flight(Try):
         self.guesses_ahead = grant.counters[2] if grant.counters else 0
         self._learn(grant.facts)
         if self.owner and not self.ended:
-            self.owner.left_queue()
-            if not self.sent:
-                self.owner.admitted(self)
+            self.owner.handle(GotSlot())
 
     def hold_off(self, seconds: float) -> None:
         if self.owner:
-            self.owner.held_off(self, seconds)
+            self.owner.handle(NoSlot(seconds))
 
     def preempt(self) -> None:
         """A guess that has become needed meanwhile goes on, unless its relay is hanging up on it."""
         if self.ended or not (self.guess or self.ticket.is_revocable or not self.owner):
             return
         if self.owner:
-            self.owner.called_off()
+            self.owner.handle(On.CALLED_OFF)
         if self.by_node:
             self.hang_up()
 
     def call_off(self) -> None:
         if self.owner and self._task and not self.effect:
-            self.owner.called_off()
+            self.owner.handle(On.CALLED_OFF)
 
     def promoted(self) -> None:
         if self.owner:
-            self.owner.promoted(self)
+            self.owner.handle(Reconsider())
 
     # From the owner.
 
@@ -281,7 +281,9 @@ class Flight(Try):
         self.session.hub.bulk.release(self)
         if self._judging:
             self._judging.cancel()
-        may_be_queued = bool(self.host and self.guess and (self._is_overdue or self._slots.latest(self.where).host_queues))
+        may_be_queued = bool(
+            self.host and self.guess and (self._is_overdue or self._slots.latest(self.where).host_queues)
+        )
         if self.ended:
             self._write_off()
         elif self.ended_at or not self.started:
@@ -445,7 +447,7 @@ class Flight(Try):
     async def _connected(self) -> None:
         await self._check_grant()
         assert self.owner
-        await self.owner.connected()
+        self.owner.handle(On.CONNECTED)
         self._is_unsent = False
 
     def _leaving(self) -> None:
@@ -463,7 +465,7 @@ class Flight(Try):
         owner = self.owner
         self.hang_up()
         if owner:
-            owner.undelivered(lost.has_left)
+            owner.handle(states.Undelivered(lost.has_left))
 
     async def _wait_for_lane(self) -> None:
         lanes, large = self.session.hub.bulk, bulk.LARGE_STREAM if self.is_stream else bulk.LARGE
@@ -474,7 +476,7 @@ class Flight(Try):
         turn = lanes.lane(self, self._number, waste.has_bytes_left)
         # A server may hang up on a reader that stalls. Only a stated length shows that before the script has read on.
         if turn is None or not (turn.done() or self.has_length):
-            self.owner.put_off()
+            self.owner.handle(On.PUT_OFF)
             return
         if self._watchdog:
             self._watchdog.suspend()
@@ -509,7 +511,7 @@ class Flight(Try):
             self._judging = self.session.hub.watch(asyncio.create_task(self.consult(confers)))
             self._judging.add_done_callback(functools.partial(self._judged, part, then))
 
-    def _needs_facts(self, owner: FlightOwner[Flight], part: Part, was_fine: bool) -> bool:
+    def _needs_facts(self, owner: Question[Flight], part: Part, was_fine: bool) -> bool:
         """Tell whether what becomes of a part depends on other runs' guesses. For most successes it does not."""
         if not self.by_node:
             return not part.number and self.verdict is not Verdict.FINE and bool(self.effect or owner.url)
@@ -537,7 +539,7 @@ class Flight(Try):
         if self._watchdog and not part.last:
             self._watchdog.restart()
         if self.owner:
-            self.owner.arrived(self, part)
+            self.owner.handle(Came(part))
         elif part.last:
             self.land(part)
         else:
@@ -571,7 +573,7 @@ class Flight(Try):
 
     def _end_as_timed_out(self) -> None:
         failure = Part(self.key, self._parts, b"", True, None, Failure("read_timeout", "timed out"))
-        self.hear(failure, lambda part: self.owner.timed_out(self, part) if self.owner else None)
+        self.hear(failure, lambda part: self.owner.handle(TimedOut(part)) if self.owner else None)
 
     # The end.
 

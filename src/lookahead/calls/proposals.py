@@ -10,11 +10,15 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict
+from typing import Any
 
 from lookahead.calls.history import History
-from lookahead.calls.occurrence import Occurrence
+from lookahead.calls.question import Question
+from lookahead.calls.states import On
 from lookahead.calls.waste import SURE, Waste
 from lookahead.quota.ranking import Ranking
+
+_Guess = Question[Any]
 
 _MOST_PASSED_OVER = 32  # A smaller guess may fit where a larger one does not.
 _STRETCH = 1.25  # The window over the allowance. Not every call in it is out at the same time.
@@ -24,12 +28,12 @@ class _Window:
     """The guesses of one quota that the script has not reached."""
 
     def __init__(self) -> None:
-        self.waiting = Ranking[Occurrence]()
-        self.beyond = Ranking[Occurrence]()  # Those that wait for the window to come to them, the nearest first.
-        self.positions: dict[Occurrence, float] = {}  # Also of those that have been launched.
+        self.waiting = Ranking[_Guess]()
+        self.beyond = Ranking[_Guess]()  # Those that wait for the window to come to them, the nearest first.
+        self.positions: dict[_Guess, float] = {}  # Also of those that have been launched.
         self.passed = 0.0  # The position of the last guess that the script has reached.
 
-    def add(self, call: Occurrence) -> None:
+    def add(self, call: _Guess) -> None:
         self.beyond.discard(call)
         self.waiting.put(call, 1.0 if call.odds >= SURE else call.odds, self.positions.get(call, 0.0), call.number)
 
@@ -37,20 +41,20 @@ class _Window:
         nearest = min((at for at in self.positions.values() if at >= self.passed), default=self.passed)
         while self.beyond and self._is_inside(self.beyond.best(), nearest, waste):
             self.add(self.beyond.best())
-        passed_over: list[Occurrence] = []
+        passed_over: list[_Guess] = []
         while self.waiting and not waste.is_full() and len(passed_over) < _MOST_PASSED_OVER:
             self.waiting.discard(call := self.waiting.best())
             if not waste.allows(call.odds, call.order):
                 passed_over.append(call)
             elif self._is_inside(call, nearest, waste):
-                call.launch()
+                call.handle(On.CHOSEN)
             else:
                 self.beyond.put(call, 1.0, self.positions[call], call.number)
         for call in passed_over:
             self.add(call)
         waste.has_kept_waiting |= bool(self.waiting or self.beyond)
 
-    def _is_inside(self, call: Occurrence, nearest: float, waste: Waste) -> bool:
+    def _is_inside(self, call: _Guess, nearest: float, waste: Waste) -> bool:
         return self.positions.get(call, 0.0) <= nearest + _STRETCH * waste.width()
 
 
@@ -79,26 +83,26 @@ class Proposals:
         for quota, waste in self.wastes.items():
             self._history.ended("calls", f"{self._program} {quota}", waste.calls_reached * is_well)
 
-    def __contains__(self, call: Occurrence) -> bool:
+    def __contains__(self, call: _Guess) -> bool:
         window = self._windows[call.call.quota]
         return call in window.waiting or call in window.beyond
 
-    def add(self, call: Occurrence) -> None:
+    def add(self, call: _Guess) -> None:
         self._windows[call.call.quota].add(call)
         self.launch_soon()
 
-    def rank(self, call: Occurrence) -> None:
+    def rank(self, call: _Guess) -> None:
         """Put a guess where it now belongs, after its odds or its position have changed."""
         if call in self:
             self.add(call)
 
-    def place(self, call: Occurrence, position: float) -> None:
+    def place(self, call: _Guess, position: float) -> None:
         """Give a guess its position in the program. One with none counts as the nearest."""
         if position and call.needed_at is None:
             self._windows[call.call.quota].positions[call] = position
             self.rank(call)
 
-    def reached(self, call: Occurrence) -> None:
+    def reached(self, call: _Guess) -> None:
         """Note that the script has come to a call. If that was a guess, the window moves on and widens."""
         if call.needed_at is None:
             window = self._windows[call.call.quota]
@@ -106,7 +110,7 @@ class Proposals:
             self.waste(call.call.quota).hits += 1
         self.discard(call)
 
-    def discard(self, call: Occurrence) -> None:
+    def discard(self, call: _Guess) -> None:
         window = self._windows[call.call.quota]
         window.waiting.discard(call)
         window.beyond.discard(call)

@@ -3,6 +3,9 @@
 A batch is kept until it is known to be saved, and is sent again to the script's next gateway. Nobody waits for most of
 the trail, for output or for the timeline. Those are held for a moment, so that pieces join into one row, and go with
 the next batch if that comes first. The results of guesses gather at the gateway, until the script asks for one.
+
+The start of a model's answer is *deferred*: the script may read it unsaved, and it is written just before the first
+thing that it may have caused. So a record never holds a consequence without its cause.
 """
 
 from __future__ import annotations
@@ -21,9 +24,10 @@ from lookahead.calls.saver import HOLD_SECONDS
 from lookahead.calls.saving import Counts, Hurry, Read, Rows, Save, Stored, plain, unfenced
 from lookahead.core.handover import Adopt, seal_of
 from lookahead.core.messages import Output, Part, Trail
+from lookahead.record.past import is_act
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
 from lookahead.store.headway import Headway
-from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, trail_row
+from lookahead.store.record import Mark, Record, Span, part_row, result_rows, timeline_row, trail_row
 
 _HELD_BYTES = 64 << 10
 _BURST_SECONDS = 0.005  # After a quiet time, rows are held only for so long. They would be lost with the runner.
@@ -80,6 +84,7 @@ class Recorder:
         self._output: dict[int, bytearray] = {}  # The last bytes of each stream.
         self._rows: list[Row] = []
         self._trail_start = 0
+        self._deferred: dict[str, Callable[[], None]] = {}
         self._hold_timer: asyncio.TimerHandle | None = None
         self._released_at = -math.inf
         self._spans: list[Span] = []
@@ -121,28 +126,42 @@ class Recorder:
         batch.rows.append(row)
         batch.size += len(row.data)
 
-    def part(
+    def parts(
         self,
-        part: Part,
+        parts: Sequence[Part],
         effect: bool,
-        whole: bool,
         then: Callable[[], None] | None,
         span: Span | None = None,
         awaited: bool = True,
     ) -> None:
-        """`whole` says that the call's last part is saved along with this one. `span` is as in `part_row`."""
-        self.row(part_row(part, effect, None if whole or part.number else self.mark, span), then, awaited)
+        """Save consecutive parts of one call. `span` is as in `part_row`."""
+        self._deferred.pop(parts[0].key, None)
+        mark = None if parts[-1].last or parts[0].number else self.mark
+        if effect:
+            rows = [part_row(it, True, None if it.number else mark, span if it.last else None) for it in parts]
+        else:
+            rows = result_rows(parts, mark, span)
+        for row in rows:
+            self.row(row, then if row is rows[-1] else None, awaited)
+
+    def defer(self, key: str, save: Callable[[], None]) -> None:
+        """Call `save` before any act of the script is written, unless parts of this call are saved first."""
+        self._deferred[key] = save
 
     def intent(self, key: str, then: Callable[[], None]) -> None:
+        self._save_deferred()
         self._intents += 1
         self.row(Row(Kind.INTENT, key, self._epoch, b""), then)
 
     def unsent(self, key: str) -> None:
+        self._save_deferred()
         self._intents -= 1
         self.row(Row(Kind.UNSENT, key, self._epoch, b""))
 
     def trail(self, trail: Trail, then: Callable[[], None] | None) -> None:
         """`then` is called once these entries and all before them are saved."""
+        if self._deferred and (then or any(map(is_act, trail.entries))):
+            self._save_deferred()
         if trail.first != self._trail_start + len(self._trail):
             self._release()
             self._trail_start = trail.first
@@ -158,12 +177,14 @@ class Recorder:
         if output.offset > written:
             raise ValueError(f"output at offset {output.offset} leaves a gap after the {written} bytes so far")
         if data := output.data[written - output.offset :]:
+            self._save_deferred()
             self._written[output.stream] += len(data)
             self._output.setdefault(output.stream, bytearray()).extend(data)
             self._hold(len(data), room=2 if output.stream == 2 else 1)  # A count of that write may come next.
 
     def after(self, then: Callable[[], None]) -> None:
         """`then` is called once everything so far is saved."""
+        self._save_deferred()
         self._batch(then)
 
     def after_either(self, then: Callable[[bool], None]) -> None:
@@ -175,6 +196,7 @@ class Recorder:
         self._batch(then).forget.append(key)
 
     def end(self, ending: Ending, then: Callable[[], None]) -> None:
+        self._save_deferred()
         self._batch(then).ending = ending
 
     # The timeline, and the gateway's figures.
@@ -228,6 +250,7 @@ class Recorder:
         self._send()
 
     async def flushed(self) -> None:
+        self._save_deferred()
         self.hurry()
         while self._unsaved:
             self._flushed.clear()
@@ -262,6 +285,11 @@ class Recorder:
                 self._tell(batch)
 
     # Batches.
+
+    def _save_deferred(self) -> None:
+        deferred, self._deferred = self._deferred, {}
+        for save in deferred.values():
+            save()
 
     def _hold(self, size: int, room: int = 1) -> None:
         self._held += size

@@ -13,7 +13,8 @@ import time
 
 from lookahead.calls.bookings import LATELY, TOGETHER, AwaitRoom, GhostsBlamed, HostFull
 from lookahead.calls.flight import Flight
-from lookahead.calls.interfaces import Pausable
+from lookahead.calls.proposals import Proposals
+from lookahead.calls.states import On
 from lookahead.calls.verdicts import Verdict
 from lookahead.quota.congestion import LONGEST_PAUSE
 from lookahead.quota.footprint import COMMON_PAUSE
@@ -33,7 +34,7 @@ async def _outwait_guesses(flight: Flight) -> None:
     """Take back the run's guesses that still wait for a slot, and wait until the others have ended."""
     for guess in list(flight.guesses_beside()):
         if guess.owner and not guess.started:
-            guess.owner.preempted()
+            guess.owner.handle(On.CALLED_OFF)
     until = time.monotonic() + _PATIENCE
     while any(flight.guesses_beside()) and time.monotonic() < until:
         await asyncio.sleep(TOGETHER / 4)
@@ -44,14 +45,13 @@ class Retries:
 
     def __init__(self) -> None:
         self.not_before = 0.0  # On the monotonic clock.
-        self.status = 0  # Of its last try.
         self._refused: Flight | None = None  # Its last try, if that was told to wait for long.
         self._failures = self._refusals = self._resends = 0
         self._gives_up_at: float | None = None
         self._paused: Flight | None = None  # The try after which it has stopped its host's guesses.
         self._is_queued = False  # Its last try timed out in what looks like a queue.
         self._goes_alone = False  # Its run's guesses make way for its next try, or have done so for its last.
-        self._stopped: Pausable | None = None
+        self._stopped: Proposals | None = None
 
     def hides(self, flight: Flight) -> bool:
         """Whether to discard this try, of which the script has seen nothing yet."""
@@ -193,7 +193,6 @@ class Retries:
             self._stopped = None
 
     def _obey(self, flight: Flight) -> None:
-        self.status = flight.status
         self._refused = flight if (flight.retry_after or 0.0) > COMMON_PAUSE else None
         if flight.retry_after and flight.retry_after <= LONGEST_PAUSE:
             self.not_before = time.monotonic() + flight.retry_after

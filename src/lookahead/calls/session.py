@@ -11,24 +11,20 @@ from typing import Any
 
 from lookahead.calls.bookings import Sleep
 from lookahead.calls.clearance import Clearance
+from lookahead.calls.context import Context
 from lookahead.calls.counterpart import Counterpart
 from lookahead.calls.delays import Delays
 from lookahead.calls.flight import Flight
 from lookahead.calls.home import Home
 from lookahead.calls.hub import Hub
-from lookahead.calls.leftovers import Leftovers
 from lookahead.calls.line import Line, joined_lines
-from lookahead.calls.occurrence import Occurrence
-from lookahead.calls.outlets import Direct, Outlet
+from lookahead.calls.occurrence import Company, Occurrence
 from lookahead.calls.proposals import Proposals
 from lookahead.calls.recorder import Recorder
-from lookahead.calls.safe_places import SafePlaces
 from lookahead.calls.saving import InTouch
-from lookahead.calls.slots import Slots
 from lookahead.calls.spacing import Spacing
-from lookahead.calls.states import State
-from lookahead.calls.timeline import Timeline
-from lookahead.calls.waste import Cost, Waste
+from lookahead.calls.states import End, On, ParkAt, State
+from lookahead.calls.waste import Cost
 from lookahead.core.errors import PARKED
 from lookahead.core.identity import fences_of, is_lookup_key, write_of
 from lookahead.core.limits import PASSED
@@ -60,10 +56,9 @@ from lookahead.core.messages import (
     TrailKept,
 )
 from lookahead.dialects import asks_model
-from lookahead.quota.congestion import Scope
 from lookahead.quota.fairness import ANYONE, Owner
 from lookahead.store.base import Ending, Kind
-from lookahead.store.record import Mark, Record, Span, loose_row, span_of
+from lookahead.store.record import Record, Span, loose_row, span_of
 from lookahead.transport.framing import has_events
 
 Orphan = Callable[[str, int], Awaitable[bool | None]]
@@ -95,7 +90,7 @@ def _sendable(request: Request | None) -> Request | None:
     return request if request and request.portable else None
 
 
-class Session:
+class Session(Context[Flight]):
     def __init__(
         self,
         hub: Home,
@@ -113,59 +108,39 @@ class Session:
         says what became of it, or never will, and says whether a silent node could still send it.
         With no `line` to a gateway, its `hub` serves the session too. `epoch` is the one that starts the script.
         """
-        self.hub, self.run, self.epoch, self.owner = hub, run, epoch, owner
-        self.attempt = run, epoch
+        self.owner = owner
         self.counterpart: Counterpart | None = None  # If that is in this process.
         if line is None:
             assert isinstance(hub, Hub)
             line, far = joined_lines(epoch)
             self.counterpart = Counterpart(hub, far, run, epoch, owner)
-        self.line, self.slots = line, Slots(line, run, hub.holdings)
+        self._calls: dict[str, Occurrence] = {}
+        proposals = Proposals(max_waste, hub.history, owner.program)
+        super().__init__(hub, (run, epoch), line, Recorder(line, epoch, self._fenced), proposals, self._calls, send)
         if self.counterpart:
             self.slots.obey(self.counterpart.hub.terms)
-        self.outlet: Outlet = Direct(hub.upstream, self.attempt)
-        self.recorder = Recorder(line, epoch, self._fenced)
-        self.timeline = Timeline(self.recorder, self.recorder.count)
         self.ended: asyncio.Future[Ending | None] = asyncio.get_running_loop().create_future()
         """Set once the script's exit or parking is saved, or to None if another attempt has taken the run."""
-        self.detached = False
         self.has_concluded = False  # The script has exited or parked.
         self.has_finished = False  # It has run to its end.
-        self.safe_places = SafePlaces()
-        self.on_stream_cut: Callable[[], None] = lambda: None  # The rest of an answer that has begun cannot be had.
-        self.on_guess: Callable[[str], None] = lambda host: None  # A guess is about to leave for this host.
-        self.proposals = Proposals(max_waste, hub.history, owner.program)
-        self.credit = 0.0  # The seconds by which guesses have put the script ahead of a plain run.
-        self.on_queued: Callable[[bool], None] | None = None  # Told when needed calls begin and cease to be held back.
         self.await_alone: Callable[[], Awaitable[bool]] | None = None  # Whether the run's earlier scripts have ended.
         self.await_stream: Callable[[str], Awaitable[list[Part]]] | None = None  # As an earlier gateway has read it.
-        self._held_back: set[Occurrence] = set()
-        self.spacing, self.clearance = Spacing(), Clearance()
-        self.flights: set[Flight] = set()
-        self.revoked: dict[str, Flight] = {}  # Guesses that the agent has been told to stop.
-        self._send, self._orphan = send, orphan
-        self.asks_first = orphan is not None
-        self._calls: dict[str, Occurrence] = {}
+        self._orphan, self.asks_first = orphan, orphan is not None
         self.delays = Delays(self._calls)
-        self.echoing: set[str] = set()  # Tools whose server repeats tracing ids, so that a guess is of no use.
-        self.ends_streams_well: dict[Scope, bool] = {}  # Whether any has been whole, once that is known.
-        self.stream_failed_at = -math.inf  # When a streamed guess last failed after it had said 200.
-        self.leftovers = Leftovers(self)
+        self._company = Company(self.delays, Spacing(), Clearance(), self._end_call)
         self._ending: asyncio.Task[None] | None = None  # Saves the run's end once its leftovers are gone.
         self._spent: set[str] = set()  # Keys whose whole result the attempt has.
-        self._restarted: set[str] = set()  # Streams of which an earlier attempt had only the start.
         self._copies: dict[str, Occurrence] = {}  # The first guess at each lookup that is yet to be made, by digest.
         self._foreseen: set[str] = set()  # Those that were replayed for a guess, and are not needed yet.
         self._record = Record()  # What is left to replay.
         self._resumed_at = self.recorder.mark
-        self._closings: dict[Occurrence, Part] = {}
+        self._closings: dict[Occurrence, None] = {}  # Streams that the script has just left.
         self._given_up: set[Occurrence] = set()  # Side effects that the script left before their answer began.
         self._lookups: set[asyncio.Task[None]] = set()
         self._maybe_cut: set[str] = set()  # Side effects whose streams an earlier gateway may still be reading.
         self._behind_cut: dict[str, Need] = {}  # These wait to know, since the script's session may have died with one.
         self._calming: dict[str, asyncio.Task[None]] = {}
         self.held_up_at = -math.inf  # When the script last stopped waiting for a move, or for word of another node.
-        self._landed = asyncio.Event()
         if (earlier := hub.sessions.get(run)) and earlier.epoch < epoch:
             earlier.detach()
         hub.sessions[run] = self
@@ -213,7 +188,9 @@ class Session:
         self._given_up.clear()  # A resumed script will want their outcomes.
         self._close_left_calls()
         self.proposals.clear()
-        self._calls = {key: call for key, call in list(self._calls.items()) if call.detach()}
+        for call in list(self._calls.values()):
+            call.detach()
+        self._calls.clear()
         for flight in self.revoked.values():
             flight.hang_up()
         for task in (*self._lookups, *self._calming.values()):
@@ -228,7 +205,7 @@ class Session:
             if flight.owner and flight.effect and not effects:
                 continue
             if flight.owner:
-                flight.owner.abort()
+                flight.owner.handle(On.ABORTED)
             flight.hang_up()
 
     def cut_short(self, streams_only: bool) -> None:
@@ -236,7 +213,7 @@ class Session:
         for flight in list(self.flights):
             if flight.is_streaming or not streams_only:
                 if call := flight.owner:
-                    call.give_up()
+                    call.handle(On.GIVEN_UP)
                 if not (streams_only and flight.is_drained_briefly):
                     flight.hang_up()
 
@@ -244,10 +221,6 @@ class Session:
     def is_in_touch(self) -> bool:
         """Whether the script is waiting for nothing but its own calls."""
         return not (self._lookups or self.recorder.is_behind or self.slots.awaits_funds or self.outlet.is_held_up)
-
-    async def flushed(self) -> None:
-        """Wait until everything received so far is saved."""
-        await self.recorder.flushed()
 
     async def idle(self) -> None:
         """Wait until nothing is in flight, and everything is saved."""
@@ -301,8 +274,7 @@ class Session:
         self._credit_copy(key)
         if call := self._calls.get(key):
             self.proposals.reached(call)
-            call.reading, call.track, call.asked = need.reading, need.track, need if need.effect else None
-            call.need(need.call, _sendable(need.request), need.effect)
+            call.need(need, _sendable(need.request))
             self.proposals.launch_soon()
         elif key in self._foreseen:
             self._foreseen.remove(key)
@@ -373,11 +345,8 @@ class Session:
             return
         if not need.effect:
             self.waste(need.call.quota).missed()
-        self._calls[need.key] = call = Occurrence(self, need.key, need.call, None)
-        call.sent, call.own, call.reading = need.sent, need.own, need.reading
-        call.will_request, call.url, call.track = need.will_request, need.url, need.track
-        call.asked = need if need.effect else None
-        call.need(need.call, _sendable(need.request), need.effect)
+        self._calls[need.key] = call = Occurrence(self, self._company, need.key, need.call, None)
+        call.need(need, _sendable(need.request))
 
     def _replay(self, key: str) -> bool:
         parts = self._record.whole(key)
@@ -434,19 +403,11 @@ class Session:
             self.stream_failed_at = time.monotonic()  # So another failure can be kept from the script.
             self.recorder.forget(need.key, lambda: self._start(need))
 
-    def may_restart(self, key: str, began: Mark) -> bool:
-        """Tell whether a new attempt could ask afresh for a stream whose start the script got when the run `began`.
-
-        Only a cluster can replay a script unseen. It does so once for each stream.
-        """
-        return self.asks_first and not (self.detached or key in self._restarted or self.recorder.mark.is_past(began))
-
     async def _finish_stream(self, key: str, start: list[Part], failure: Failure) -> None:
         """A gateway that was only paused or cut off may have the rest after all."""
         parts = [part._replace(key=key) for part in await self.await_stream(key)] if self.await_stream else []
         if parts[: len(start)] == start:
-            for part in parts[len(start) :]:
-                self.recorder.part(part, False, True, None)
+            self.recorder.parts(parts[len(start) :], False, None)
         else:
             parts = [*start, Part(key, len(start), b"", True, None, failure)]
         for part in parts:
@@ -456,20 +417,6 @@ class Session:
     def _park(self, park: Park) -> None:
         self.send(park)
         self._on_park(park)
-
-    def deferred_guess(self, scope: Scope) -> Occurrence | None:
-        """Return the first guess under this key and model that has been left for the script to ask."""
-        return next((it for it in self._calls.values() if it.state is State.DEFERRED and it.scope == scope), None)
-
-    def recall_refuted(self) -> None:
-        """Send the guesses again whose answers have turned out to be busy pages."""
-        for call in list(self._calls.values()):
-            call.recall_if_refuted()
-
-    def park_failed(self, call: Occurrence, need: Need, reason: str) -> None:
-        """Park at a side effect that guesses may have made fail. Its intent stays, so only `settle` resends it."""
-        self.forget(call)
-        self._park(_park_on(need, reason))
 
     def _on_park(self, park: Park) -> None:
         self._finish(Ending(PARKED, park, {}))
@@ -494,7 +441,7 @@ class Session:
                 self._drop(call)
             if part.last:
                 self._spent.add(part.key)
-            self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
+            self.recorder.parts([part], False, lambda: self.send(Kept(part.key, part.number)))
 
     def _on_heard(self, heard: Heard) -> None:
         if (call := self._calls.get(heard.part.key)) and call.flight and call.flight.sent:
@@ -537,28 +484,23 @@ class Session:
             call.flight.is_free = not call.flight.by_node
         if flight := self.revoked.pop(leave.key, None):
             flight.hang_up()
-            if call and call.state is State.HELD:
-                call.stop("dropped")
-                call.launch()
-            elif call and call.state is State.DEFERRED:
-                call.stop("dropped")
-                call.propose()
+            if call and call.state in (State.HELD, State.DEFERRED):
+                call.handle(On.READY)
         elif call and call.is_unanswered_effect:
             self._given_up.add(call)
             asyncio.get_running_loop().call_later(_INTERRUPT_SECONDS, self._hang_up_given_up)
-        elif call and call not in self._closings and (last := call.leave(leave.unused)):
-            self._closings[call] = last
-            asyncio.get_running_loop().call_later(_INTERRUPT_SECONDS, self._close_left_calls)
+        elif call and call not in self._closings:
+            call.leave(leave.unused)
 
     def _hang_up_given_up(self) -> None:
         """The script has gone on, so it meant to hang up. The server of a long poll has to hear that."""
         while self._given_up:
-            self._given_up.pop().hang_up()
+            self._given_up.pop().handle(On.HUNG_UP)
 
     def _close_left_calls(self) -> None:
         closings, self._closings = self._closings, {}
-        for call, last in closings.items():
-            call.close(last)
+        for call in closings:
+            call.handle(On.HUNG_UP)
 
     def _on_trail(self, trail: Trail) -> None:
         length = trail.first + len(trail.entries)
@@ -594,12 +536,12 @@ class Session:
         elif self._replay(key):
             self._foreseen.add(key)
         elif key not in self._spent and key not in self._record.parts:
-            self._calls[key] = call = Occurrence(self, key, guess.call, _sendable(guess.request))
+            self._calls[key] = call = Occurrence(self, self._company, key, guess.call, _sendable(guess.request))
             call.odds = guess.odds
             if is_lookup_key(key) or key.endswith(".early"):
                 self._copies.setdefault(key.partition(".")[0], call)
             self.proposals.place(call, guess.position)
-            call.propose()
+            call.handle(On.READY)
 
     def _rank(self, key: str, odds: float) -> None:
         if call := self._calls.get(key):
@@ -614,53 +556,35 @@ class Session:
         if call.done:
             self.waste(call.call.quota).write_off(call)
             self.hub.bulk.stir()
-            if call.is_provisional:
+            if call.machine.is_provisional:
                 call.detach()
-                self.forget(call)
+                self._forget(call)
         else:
-            call.give_up()
+            call.handle(On.GIVEN_UP)
 
-    # For this session's calls and flights.
+    # The end of a call.
 
-    def send(self, message: Any) -> None:
-        if not self.detached:
-            self._send(message)
+    def _end_call(self, call: Occurrence, command: End | ParkAt) -> None:
+        if command is End.CLOSE_SOON:
+            self._closings[call] = None
+            asyncio.get_running_loop().call_later(_INTERRUPT_SECONDS, self._close_left_calls)
+            return
+        self._forget(call)
+        if command is End.SPENT:
+            self.outlet.release(call.key)
+            self._spent.add(call.key)
+        elif command is End.LEAVE_OPEN:
+            self._record.intents.setdefault(call.key, self.epoch)
+            if call.asked:
+                self.receive(call.asked)
+        elif isinstance(command, ParkAt) and call.asked:  # Its intent stays, so only `settle` sends it again.
+            self._park(_park_on(call.asked, command.reason))
 
-    def waste(self, quota: str | None) -> Waste:
-        return self.proposals.waste(quota)
-
-    def hold_back(self, call: Occurrence, is_held: bool) -> None:
-        was_queued = bool(self._held_back)
-        (self._held_back.add if is_held else self._held_back.discard)(call)
-        if self.on_queued and was_queued != bool(self._held_back) and not self.detached:
-            self.on_queued(not was_queued)
-
-    def landed(self, flight: Flight) -> None:
-        self.flights.discard(flight)
-        self._landed.set()
-        self.proposals.launch_soon()
-
-    def forget(self, call: Occurrence) -> None:
+    def _forget(self, call: Occurrence) -> None:
         self._calls.pop(call.key, None)
         self.proposals.discard(call)
         if self._copies.get(digest := call.key.partition(".")[0]) is call:
             del self._copies[digest]
-
-    def leave_open(self, call: Occurrence) -> None:
-        """Nothing more will be heard of a side effect that was sent."""
-        self.forget(call)
-        self._record.intents.setdefault(call.key, self.epoch)
-        if call.asked:
-            self.receive(call.asked)
-
-    def retire(self, call: Occurrence, unseen: list[Part]) -> None:
-        """A needed call's result is saved. `unseen` is that result, if the attempt has not been sent it."""
-        self.forget(call)
-        self.outlet.release(call.key)
-        if unseen:
-            self._record.parts[call.key] = unseen
-        else:
-            self._spent.add(call.key)
 
 
 _HANDLERS: dict[type, Callable[[Session, Any], None]] = {

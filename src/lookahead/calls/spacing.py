@@ -9,7 +9,7 @@ from __future__ import annotations
 import time
 
 from lookahead.calls.flight import Flight
-from lookahead.calls.interfaces import FlightOwner
+from lookahead.calls.question import Question
 
 _TOGETHER = 0.05  # Requests that begin within this time reach a server in any order under Python too.
 _LONGEST_LOOK = 1.0
@@ -17,11 +17,11 @@ _LONGEST_LOOK = 1.0
 
 class Spacing:
     def __init__(self) -> None:
-        self._held: dict[FlightOwner[Flight], str] = {}  # The gate of each that was held back, until its answer begins.
-        self._going: set[FlightOwner[Flight]] = set()  # Those that have been let go, and have no answer yet.
+        self._held: dict[Question[Flight], str] = {}  # The gate of each that was held back, until its answer begins.
+        self._going: set[Question[Flight]] = set()  # Those that have been let go, and have no answer yet.
         self._latest = -1  # The highest number among those that were let go, and have ended.
 
-    def hold(self, effect: FlightOwner[Flight], gate: str, seconds: float) -> float:
+    def hold(self, effect: Question[Flight], gate: str, seconds: float) -> float:
         """Its provider would have it wait for so many `seconds`. Gives the time after which to ask again, or 0."""
         seconds = seconds if seconds > 0 else self._behind_others(effect, gate)
         if seconds > 0:
@@ -31,17 +31,17 @@ class Spacing:
             self._going.add(effect)
         return seconds
 
-    def is_overtaken(self, effect: FlightOwner[Flight]) -> bool:
+    def is_overtaken(self, effect: Question[Flight]) -> bool:
         """If so, another try would come after a later side effect."""
         return self._latest > effect.number or any(other.number > effect.number for other in self._going)
 
-    def ended(self, effect: FlightOwner[Flight]) -> None:
+    def ended(self, effect: Question[Flight]) -> None:
         self._held.pop(effect, None)
         if effect in self._going:
             self._going.remove(effect)
             self._latest = max(self._latest, effect.number)
 
-    def _behind_others(self, effect: FlightOwner[Flight], gate: str) -> float:
+    def _behind_others(self, effect: Question[Flight], gate: str) -> float:
         for other, its_gate in self._held.items():
             gap = (effect.needed_at or 0.0) - (other.needed_at or 0.0)
             if its_gate != gate or other.number >= effect.number or gap < _TOGETHER:

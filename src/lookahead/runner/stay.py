@@ -17,6 +17,7 @@ from lookahead.calls.line import Leg, Line
 from lookahead.calls.recorder import SaveLate
 from lookahead.calls.safe_places import KnownPlaces
 from lookahead.calls.session import Session
+from lookahead.calls.states import On
 from lookahead.core.handover import FINISH_SECONDS, LAST_SECONDS, Adopt, Rejoined
 from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Need, Output, Park, Part, Pull, Trail
 from lookahead.core.nodes import (
@@ -211,7 +212,7 @@ class Stay:
         self.session.detach()
         for flight in list(self.session.flights):
             if flight.owner and not flight.effect:
-                flight.owner.give_up()
+                flight.owner.handle(On.GIVEN_UP)
 
     async def see_out(self) -> None:
         """After `dismiss`, wait until no call is in flight and all is saved. A stream may never end, so it is cut."""
