@@ -12,6 +12,7 @@ from os import write as plain_write
 
 from lookahead.core import vault
 from lookahead.process import descriptors
+from lookahead.process.raw_writes import RawWrites
 from lookahead.process.threads import RLock, get_ident
 from lookahead.record.logs import NAMES as LOG_NAMES
 from lookahead.record.logs import begin as begin_log
@@ -75,7 +76,12 @@ class Streams:
                 self._logs[fd] = descriptors.keep(begin_log(logs, LOG_NAMES[fd]))
             if buffer := getattr(getattr(sys, name), "buffer", None):
                 raw = getattr(buffer, "raw", buffer)
-                raw.write, raw.isatty = partial(self._write_raw, raw.write, fd), prefix.asking(raw.isatty)
+                if raw is buffer:
+                    raw.write = partial(self._write_raw, raw.write, fd)
+                else:
+                    writes = RawWrites(raw.write)
+                    raw.write = partial(writes.through, partial(self._write_raw, writes.write, fd))
+                raw.isatty = prefix.asking(raw.isatty)
                 self._hooked.append(raw)
 
     def install(self) -> None:
