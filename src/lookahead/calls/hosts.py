@@ -17,6 +17,7 @@ from typing import NamedTuple
 from lookahead.calls.gate import Gate, Holder
 from lookahead.calls.likeness import Likeness
 from lookahead.calls.queueing import Answer, Queueing
+from lookahead.core.waiting import wait_for
 from lookahead.quota.limit import Limit
 
 _MEMORY = 60.0  # Seconds for which strain, and a call that was hung up on, are remembered.
@@ -141,7 +142,7 @@ class Host:
         while self._guesses:
             self._progress.clear()
             try:
-                await asyncio.wait_for(self._progress.wait(), patience)
+                await wait_for(self._progress.wait(), patience)
             except TimeoutError:
                 alive = [guess for guess, overdue in self._guesses.items() if not overdue]
                 for guess in alive:

@@ -23,6 +23,7 @@ from typing import Any
 from lookahead.calls.hub import Hub
 from lookahead.calls.stored_answers import TIMEOUT, IdFinder, creditor_of, deletion_of
 from lookahead.core.messages import Part, Request
+from lookahead.core.waiting import wait_for
 from lookahead.store.debt import Debt
 
 _log = logging.getLogger(__name__)
@@ -111,7 +112,7 @@ class Leftovers:
         """Wait until none is left, but no longer than a call may take."""
         if self._open:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._none_left.wait(), self._hub.longest_call + TIMEOUT)
+                await wait_for(self._none_left.wait(), self._hub.longest_call + TIMEOUT)
 
     def _start(self, work: Coroutine[Any, Any, Any]) -> None:
         self._open.add(task := self._hub.watch(asyncio.create_task(work)))

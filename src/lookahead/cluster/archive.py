@@ -31,6 +31,7 @@ from lookahead.cluster.health import Health
 from lookahead.cluster.log_files import PARTIAL, place_of
 from lookahead.cluster.peers import Supervisor, ask, log
 from lookahead.core.config import Config, Node
+from lookahead.core.waiting import wait_for
 from lookahead.store.conninfo import Server
 from lookahead.store.primary import Lane, Primary, Rows
 
@@ -121,7 +122,7 @@ class ArchiveNode(Supervisor[Health]):
         self._chains.discard_draft()
 
     async def _query(self, query: str, *values: Any) -> Rows:
-        return await asyncio.wait_for(self._lane.run(query, values, barrier=False), _QUERY_SECONDS)
+        return await wait_for(self._lane.run(query, values, barrier=False), _QUERY_SECONDS)
 
     async def _start(self, program: str, *options: str | Path) -> asyncio.subprocess.Process:
         assert self._source is not None

@@ -18,6 +18,7 @@ from aiohttp import web
 from lookahead.core import tls
 from lookahead.core.config import Config, Node, join_address
 from lookahead.core.errors import UsageError
+from lookahead.core.waiting import wait_for
 
 TICK = 0.2
 CALM_TICK = 1.0
@@ -165,7 +166,7 @@ class Supervisor(ABC, Generic[_S]):
 
     async def _rest(self) -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._stirred.wait(), CALM_TICK - TICK)
+            await wait_for(self._stirred.wait(), CALM_TICK - TICK)
 
     async def _keep_stepping(self) -> None:
         prepared = False

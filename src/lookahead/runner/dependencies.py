@@ -21,6 +21,7 @@ from weakref import WeakValueDictionary
 
 from lookahead.core import disk
 from lookahead.core.job import CANNOT_INSTALL, INSTALLER_VARIABLES, CannotInstall
+from lookahead.core.waiting import wait_for
 from lookahead.runner import sources
 from lookahead.runner.launch import search_path
 from lookahead.runner.projects import Project, RunUv, are_installed, read_output
@@ -219,7 +220,7 @@ async def _run_uv(env: dict[str, str], builder: Builder, words: list[str], folde
         writable=writable,
     )
     try:
-        _, said = await asyncio.wait_for(process.communicate(), INSTALL_SECONDS)
+        _, said = await wait_for(process.communicate(), INSTALL_SECONDS)
     except TimeoutError:
         raise CannotInstall(f"{CANNOT_INSTALL}: that took over {INSTALL_SECONDS:.0f} s") from None
     finally:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from lookahead.core import wire
 from lookahead.core.job import READ_AT_START
+from lookahead.core.waiting import wait_for
 from lookahead.runner.enclosures import Enclosure, Enclosures
 from lookahead.runner.launch import Descriptors, Warmed, search_path
 
@@ -82,7 +83,7 @@ class Interpreter:
             link.setblocking(False)
             os.set_blocking(noise, False)
             try:
-                answer = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(link, 1 << 17), START_SECONDS)
+                answer = await wait_for(asyncio.get_running_loop().sock_recv(link, 1 << 17), START_SECONDS)
             except TimeoutError:
                 process.kill()
                 answer = b""

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from lookahead.core.api import NoBundle, Refused
 from lookahead.core.sealing import Seal
+from lookahead.core.waiting import wait_for
 from lookahead.store import sealed
 from lookahead.store.base import Row
 from lookahead.store.objects import Objects, Unavailable, put_and_check
@@ -77,7 +78,7 @@ async def with_folder(
     except NoBundle:
         is_back = False
         with suppress(Refused, TimeoutError) if can_upload else nullcontext():
-            is_back = await asyncio.wait_for(_bring_back(store, folder), _RETURN_SECONDS if can_upload else None)
+            is_back = await wait_for(_bring_back(store, folder), _RETURN_SECONDS if can_upload else None)
         if not is_back:
             raise
     return await make()

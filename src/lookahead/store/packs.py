@@ -13,6 +13,7 @@ import os
 import time
 
 from lookahead.core.api import Refused
+from lookahead.core.waiting import wait_for
 from lookahead.store.objects import Objects, TableObjects, Unavailable, holder_of, put_and_check
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
@@ -120,7 +121,7 @@ class Packs:
             if objects is self._table:
                 await objects.put(stored)
             else:
-                await asyncio.wait_for(put_and_check(objects, stored), _BUCKET_SECONDS)
+                await wait_for(put_and_check(objects, stored), _BUCKET_SECONDS)
             added = await self.lane.run("SELECT add_pack(%s, %s, %s, %s)", [run, key, prefix, name], barrier=False)
             if added == [(True,)]:
                 return

@@ -12,6 +12,7 @@ from aiohttp import web
 from lookahead.cluster.health import Readiness
 from lookahead.cluster.peers import answer, open_session
 from lookahead.core.config import Config, Node
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.front.desk import Desk
 from lookahead.store.history import History
 from lookahead.store.record import Span
@@ -70,7 +71,7 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
             counting.cancel()
             reading.cancel()
             with suppress(TimeoutError):
-                await asyncio.wait_for(activity.save_now(), _LAST_SAVE_SECONDS)
+                await wait_for(activity.save_now(), _LAST_SAVE_SECONDS)
             await session.close()
             if traces:
                 await asyncio.to_thread(traces.close)

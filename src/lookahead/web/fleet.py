@@ -17,6 +17,7 @@ from lookahead.cluster.health import survey
 from lookahead.cluster.peers import UNREACHABLE, answer
 from lookahead.core.config import Config, Node, load
 from lookahead.core.errors import UsageError
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.front.desk import Desk
 from lookahead.quota.machine import State
 from lookahead.store.record import Span
@@ -168,7 +169,7 @@ class Fleet:
         spans = [flight.span_so_far(now) for flight in session.flights if flight.started or not flight.guess]
         session.recorder.save_spans()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(session.recorder.flushed(), _FLUSH_SECONDS)
+            await wait_for(session.recorder.flushed(), _FLUSH_SECONDS)
         return answer(spans)
 
     async def _ask(self, gateway: Node, path: str, kind: type[_T], **query: str) -> _T | None:

@@ -12,6 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Histogram,
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.front.desk import Desk
 from lookahead.quota.congestion import Phase
 from lookahead.store.history import Backlog, History
@@ -68,7 +69,7 @@ class Metrics(Collector):
         registry = CollectorRegistry()
         with suppress(TimeoutError):
             if team or self._desk.accounts.balances:
-                registry.register(UsageMetrics(await asyncio.wait_for(self._desk.accounts.usage(team), _STORE_SECONDS)))
+                registry.register(UsageMetrics(await wait_for(self._desk.accounts.usage(team), _STORE_SECONDS)))
         return generate_latest(registry)
 
     async def _read_store(self) -> tuple[Backlog, Figures] | None:

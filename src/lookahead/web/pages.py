@@ -23,6 +23,7 @@ from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
 from lookahead.core.kept import LEFT_OUT, File, read_index
 from lookahead.core.superseded import last_try
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.front.access import as_shown
 from lookahead.gateway.front.desk import Desk
 from lookahead.report import bill
@@ -314,7 +315,7 @@ class Pages:
     async def _read(self, reading: Awaitable[_T]) -> _T:
         try:
             is_lost = self._desk.store.primary.address is None
-            return await asyncio.wait_for(reading, _LOST_STORE_SECONDS if is_lost else _STORE_SECONDS)
+            return await wait_for(reading, _LOST_STORE_SECONDS if is_lost else _STORE_SECONDS)
         except TimeoutError:
             raise StoreIsDown from None
 

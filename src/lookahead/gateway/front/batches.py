@@ -14,6 +14,7 @@ from collections.abc import Sequence
 
 from lookahead.core import job
 from lookahead.core.api import Conflict, Refused
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.members.actors import Actors
 from lookahead.gateway.members.peers import Peers
 from lookahead.gateway.runs.host import Host
@@ -132,7 +133,7 @@ class Batches:
             except Exception:  # Single runs must go on.
                 log.exception("the batches could not be fed")
             try:
-                await asyncio.wait_for(self._asked.wait(), _BUSY_SECONDS if is_busy else _IDLE_SECONDS)
+                await wait_for(self._asked.wait(), _BUSY_SECONDS if is_busy else _IDLE_SECONDS)
             except TimeoutError:
                 continue
 

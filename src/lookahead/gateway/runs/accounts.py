@@ -18,6 +18,7 @@ from lookahead.core.budgets import GROUPS, Balance
 from lookahead.core.callers import team_of
 from lookahead.core.errors import UsageError
 from lookahead.core.prices import Prices, read_prices
+from lookahead.core.waiting import wait_for
 from lookahead.store.base import Run
 from lookahead.store.endings import ACTIVE
 from lookahead.store.usage import Usage
@@ -85,7 +86,7 @@ class Accounts:
         """Report once a second, and sooner when a call waits for a grant."""
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._hurried.wait(), _REPORT_SECONDS)
+                await wait_for(self._hurried.wait(), _REPORT_SECONDS)
             await self.report()
             await asyncio.sleep(_GAP_SECONDS * self._gateways())
 
