@@ -154,14 +154,18 @@ async def test_a_command_that_sets_the_terminal_does_not_stop_its_script(tmp_pat
             assert await gateway.start(source).output() == "done\n"
 
 
+# The signal stops each thread only when it next runs.
+STOP_PARENT = "kill -STOP $PPID; while grep -q '^State:.[^TtZ]' /proc/$PPID/task/*/status; do sleep 0.01; done; "
+
+
 async def test_a_commands_last_output_outlives_the_script_that_it_kills(gateway):
-    attempt = gateway.start("import os; os.system('kill -STOP $PPID; echo result; kill -9 0')")
+    attempt = gateway.start(f"import os; os.system({STOP_PARENT + 'echo result; kill -9 0'!r})")
     await attempt.end()
     assert attempt.text() == "result\n"
 
 
 async def test_so_do_the_errors_of_one_that_it_went_on_beside(gateway):
-    command = "read line; kill -STOP $PPID; seq 5000 >&2; kill -9 $PPID"
+    command = f"read line; {STOP_PARENT}seq 5000 >&2; kill -9 $PPID"
     attempt = gateway.start(f"import subprocess; subprocess.Popen({command!r}, shell=True, stdin=-1).communicate(b'x')")
     await attempt.end()
     assert attempt.text(2).split() == [str(number + 1) for number in range(5000)]

@@ -20,6 +20,7 @@ RACES = {"aiohttp": ("extra", "size", "chunk-end")}
 _H11_BAD_CHUNK = re.compile(r"illegal chunk header: bytearray\(b'[0-9a-f]{5}\\n.*|Receive buffer too long")
 SEEDS = range(int(os.environ.get("SEEDS", "1")))
 READS = ["--prefetch", "* */read/*"]
+ORDERS = {"in order": ["--sequential", *READS], "ahead": READS}
 
 
 @pytest.fixture
@@ -50,29 +51,50 @@ def effects(seen):
     return [request[:4] for request in seen if "/write/" in request[1]]
 
 
-def assert_same(outcome, plain, is_replay=False):
+def assert_same(outcome, plain, is_replay=False, count=None):
     """A replay has the class and words of an error that httpx's own transport raised, but not always its frames."""
     lines = [list(map(json.loads, run.stdout.splitlines())) for run in (outcome, plain)]
     for (*case, ours), (*_, theirs) in zip(*lines, strict=False):
         if is_replay and case[2] in ("generator", "file") and "httpcore" in theirs:
             ours, theirs = ours.splitlines()[-1], theirs.splitlines()[-1]
         assert _H11_BAD_CHUNK.sub("", ours) == _H11_BAD_CHUNK.sub("", theirs), case
-    assert len(lines[0]) == len(lines[1]), outcome.stderr
+    assert len(lines[0]) == len(lines[1][:count]), outcome.stderr
 
 
+def has_ended_alike(outcome, plain, made, expected, order):
+    """Check a run's output and side effects. Return False if it has rightly parked, and was alike until then.
+
+    These servers fail whatever their load. A side effect that fails while a guess happens to be there parks the run.
+    """
+    if order == "ahead" and outcome.code == 75 and "lookahead's early calls" in outcome.stderr:
+        count = outcome.stdout.count("\n")
+        assert_same(outcome, plain, count=count)
+        method, url, *_ = json.loads(plain.stdout.splitlines()[count])
+        assert f"{method} {url}" in outcome.stderr
+        assert made == expected[: len(made)]
+        return False
+    assert_same(outcome, plain)
+    assert made == expected
+    return True
+
+
+@pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("library", LIBRARIES)
-def test_the_gateway_behaves_as_the_client_would(scripts, trial):
+def test_the_gateway_behaves_as_the_client_would(scripts, trial, order):
     command, servers = trial
     plain = scripts.plain(*command)
     assert plain.code == 0, plain.stderr
-    expected, options = effects(taken(servers)), ["--run-id", "r", *READS]
+    expected, options = effects(taken(servers)), ["--run-id", "r", *ORDERS[order]]
 
     first = scripts.ahead(*command, options=options, env={"DIE": "1"})
-    assert_same(first, plain)
-    assert effects(taken(servers)) == expected
+    has_ended = has_ended_alike(first, plain, effects(taken(servers)), expected, order)
 
-    assert_same(scripts.ahead(*command, options=options, cwd=first.cwd), plain, is_replay=True)
+    again = scripts.ahead(*command, options=options, cwd=first.cwd)
+    if has_ended:
+        assert_same(again, plain, is_replay=True)
+    else:
+        assert again.code == 75
     assert effects(taken(servers)) == []
 
 
@@ -86,20 +108,22 @@ def test_a_patched_stack_sends_on_the_same_connections(scripts, trial):
     assert taken(servers) == expected
 
 
+@pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("library", ["client"])
-def test_a_client_on_raw_sockets_has_only_its_marked_requests_taken_over(scripts, trial):
+def test_a_client_on_raw_sockets_has_only_its_marked_requests_taken_over(scripts, trial, order):
     command, servers = trial
     plain = scripts.plain(*command)
     expected = effects(taken(servers))
-    assert_same(scripts.ahead(*command, options=READS), plain)
-    assert effects(taken(servers)) == expected
+    outcome = scripts.ahead(*command, options=ORDERS[order])
+    has_ended_alike(outcome, plain, effects(taken(servers)), expected, order)
 
 
+@pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize(("library", "seed"), [("httpx2", 1), ("requests", 1), ("aiohttp", 1)])
-def test_on_a_cluster(scripts, cluster, trial):
+def test_on_a_cluster(scripts, cluster, trial, order):
     command, servers = trial
     plain = scripts.plain(*command)
     expected = effects(taken(servers))
-    assert_same(scripts.submit(cluster, *command, options=READS), plain)
-    assert effects(taken(servers)) == expected
+    outcome = scripts.submit(cluster, *command, options=ORDERS[order])
+    has_ended_alike(outcome, plain, effects(taken(servers)), expected, order)
