@@ -6,7 +6,9 @@ import pytest
 from lookahead.bench import WORKLOADS, scripts_in
 from lookahead.bench.arrivals import arrivals
 from lookahead.bench.figures import of_runs, of_speedups, quantile
+from lookahead.bench.judge import Traced
 from lookahead.bench.load import Outcome
+from lookahead.bench.waits import split
 
 
 @pytest.mark.quick
@@ -63,6 +65,14 @@ def test_a_small_load_with_its_baseline(scripts, cluster, start_sim, tmp_path):
     assert all(6 * 2000 <= run["tokens_needed"] <= 6 * 51_000 for run in report["lookahead"]["runs"])
     assert all(sim.stats()["calls"] and not sim.log() for sim in sims)
 
+    for run in report["lookahead"]["runs"]:
+        assert sum(run["parts"].values()) == pytest.approx(run["wait"]) and 0 < run["limit"] <= run["latency"]
+    assert report["lookahead"]["pulse"][0].keys() >= {"gateways", "running", "guessing"}
+    joined = scripts.cli("bench", *["--report", tmp_path / "report.json"] * 2).stdout
+    assert "the limit" in outcome.stdout and f" {2 * ahead['runs']} " in joined.partition("by script")[2]
+    refused = scripts.cli("bench", "--report", cluster.config)
+    assert refused.code == 2 and "as a report" in refused.stderr
+
     assert scripts.cli(*load, "--baseline=only", "--json", tmp_path / "report.json").code == 0
     assert json.loads((tmp_path / "report.json").read_text()).keys() == {"version", "options", "sequential"}
 
@@ -99,3 +109,21 @@ def test_an_interrupted_load_ends_at_once_with_its_workers(scripts, cluster, sta
     assert "Traceback" not in process.communicate(timeout=60)[1]  # The workers hold the pipes too.
     assert process.returncode == 1
     sim.release()
+
+
+def test_a_load_that_never_drains_is_reported(scripts, cluster, start_sim, tmp_path):
+    scripts.write("import agent_tools\nagent_tools.ask('Why?')")
+    sim = start_sim(latency={"ask": 3600})
+    load = ["--scripts", scripts.folder, "--rate=7200", "--seconds=2", "--workers=1", "--sim", sim.url]
+    outcome = scripts.cli("bench", "--cluster", cluster.config, *load, "--baseline=estimate", "--patience=0.1")
+    assert outcome.code == 1 and "--patience ran out" in outcome.stdout and "Traceback" not in outcome.stderr
+
+
+@pytest.mark.quick
+def test_a_wait_is_split_by_where_each_call_was():
+    trace = [Traced("", "", 101, 105), Traced("", "", 107, 110), Traced("", "", 110, 113)]
+    times = ("ask", 151.5, 154), ("ask", 152, 159), ("notify", 161, 162)
+    served = [{"tool": tool, "start": start, "end": end} for tool, start, end in times]
+    parts, added = split(trace, served, due=100, ended=114, server_ahead=50)
+    assert parts == {"start": 1, "local": 2, "out": 1.5, "needed": 2.5, "early": 2, "effect": 1, "back": 3, "end": 1}
+    assert added == [1.5, 2]

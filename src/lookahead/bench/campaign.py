@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import shutil
+import socket
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -18,6 +19,7 @@ import msgspec
 from lookahead.bench import TOOLS, figures, scripts_in
 from lookahead.bench.arrivals import Arrival, arrivals
 from lookahead.bench.load import Load, Outcome, drive
+from lookahead.bench.pulse import Pulse
 from lookahead.bench.usage import Sampler
 from lookahead.cluster import control, layout
 from lookahead.core import config
@@ -55,6 +57,7 @@ class Options(NamedTuple):
     profile: str | None = None
     failure_rate: float = 0.0
     cut_rate: float = 0.0
+    patience: float | None = None
 
 
 @contextmanager
@@ -147,14 +150,16 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
         for side in _SIDES.get(options.baseline, ["lookahead"]):
             say(f"{side}: {len(schedule)} runs arrive over {end + options.cool_down:.0f} s")
             before, clock = [sim.stats()["cpu"] for sim in sims], time.monotonic()
-            with Sampler(cluster) as sampler:
-                began, outcomes = drive(load._replace(sequential=side == "sequential"), schedule)
+            load = load._replace(sequential=side == "sequential", patience=options.patience)
+            with Sampler(cluster) as sampler, Pulse(cluster) as pulse:
+                began, outcomes = drive(load, schedule)
             busiest = max(sim.stats()["cpu"] - cpu for sim, cpu in zip(sims, before, strict=True))
             found = figures.of_runs(outcomes, start, end, slots) | figures.of_roles(sampler.samples, began, outcomes)
             found["busiest_simulator_cores"] = busiest / (time.monotonic() - clock)
             for outcome in outcomes:
                 outcome.model_calls, outcome.saving = [], []
             report[side] = {"figures": found, "began": began, "runs": outcomes, "usage": sampler.samples}
+            report[side] |= {"machine": socket.gethostname(), "pulse": pulse.readings}
 
     if "lookahead" in report:
         report["speedup"] = _speedups(report, start, end)
@@ -173,5 +178,15 @@ def watch(cluster: str, seconds: float) -> dict[str, Any]:
     """Only what this machine's nodes use, for a load that is sent from another."""
     with Sampler(config.load(cluster)) as sampler:
         time.sleep(seconds)
-    nodes = {"figures": figures.of_roles(sampler.samples), "usage": sampler.samples}
+    nodes = {"figures": figures.of_roles(sampler.samples), "usage": sampler.samples, "machine": socket.gethostname()}
     return dict(msgspec.to_builtins({"version": VERSION, "nodes": nodes}))
+
+
+def read_report(path: str) -> dict[str, Any]:
+    try:
+        report = msgspec.json.decode(Path(path).read_bytes(), type=dict[str, Any])
+    except (OSError, msgspec.DecodeError) as error:
+        raise UsageError(f"cannot read {path} as a report of `lookahead bench --json`: {error}") from None
+    if report.get("version") != VERSION or not report.keys() & {"lookahead", "sequential", "nodes"}:
+        raise UsageError(f"{path} is not a report that this release's `lookahead bench --json` can read")
+    return report

@@ -21,6 +21,7 @@ from lookahead.sim.state import Entry
 from lookahead.sim.text import WORD
 
 _TRACE_LINE = re.compile(r"trace ([0-9a-f]{16}) (\S+) ([0-9.]+) ([0-9.]+)$", re.MULTILINE)
+_WORK_LINE = re.compile(r"^work ([0-9.]+)$", re.MULTILINE)
 
 
 class Traced(NamedTuple):
@@ -43,6 +44,7 @@ class Verdict(NamedTuple):
     model_spent: float = 0.0  # and of all that were made for it.
     unguessed: float = 0.0  # As `ideal`, but a call waits for the results that decide whether it is made, and how.
     tokens_needed: int = 0  # Billed for the calls that the script consumed.
+    served: Sequence[Entry] = ()  # The log's entry for each of them.
 
 
 def read_trace(text: str) -> list[Traced]:
@@ -50,7 +52,7 @@ def read_trace(text: str) -> list[Traced]:
 
 
 def without_trace(text: str) -> str:
-    return _TRACE_LINE.sub("", text).strip()
+    return _WORK_LINE.sub("", _TRACE_LINE.sub("", text)).strip()
 
 
 def judge(
@@ -61,10 +63,12 @@ def judge(
     log: list[Entry],
     *,
     work: float = 0.0,
+    skipped_work: float = 0.0,
     needs_of: Callable[[list[Entry]], list[list[int]]] = lambda consumed: [[]] * len(consumed),
 ) -> Verdict:
-    """`work` scales the replay's local work. `needs_of` gives each call's true dependences, by their numbers.
+    """`work` scales the replay's local work, and `skipped_work` that which it only counts at its stated length.
 
+    `needs_of` gives each call's true dependences, by their numbers.
     The script's clock is never compared with the simulator's.
     """
     trace = read_trace(trace_text)
@@ -80,12 +84,18 @@ def judge(
     if replay.returncode or replay.stdout != stdout:
         faults.append("output differs from a plain replay")
     local = [after.asked - before.got for before, after in pairwise(replayed)] + [ended - replayed[-1].got]
+    after_each = _TRACE_LINE.sub("\0", replay.stderr).split("\0")[1:]
+    local = [
+        it + skipped_work * sum(map(float, _WORK_LINE.findall(text)))
+        for it, text in zip(local, after_each, strict=True)
+    ]
     return Verdict(
         faults,
         len(trace),
         plain=sum(local) + sum(entry["seconds"] for entry in consumed),
         ideal=_earliest_end(consumed, local, [[]] * len(consumed)),
         unguessed=_earliest_end(consumed, local, needs_of(consumed)),
+        served=consumed,
         tokens_needed=sum(entry.get("billed", 0) for entry in consumed),
         model_needed=sum(entry["end"] - entry["start"] for entry in consumed if entry["tool"] == "ask"),
         model_spent=sum(entry.get("end", time.time()) - entry["start"] for entry in log if entry["tool"] == "ask"),

@@ -8,23 +8,28 @@ import signal
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 import msgspec
 
 from lookahead.bench.arrivals import Arrival
-from lookahead.bench.judge import judge, without_trace
+from lookahead.bench.judge import judge, read_trace, without_trace
+from lookahead.bench.waits import split
 from lookahead.client import Client, Result
 from lookahead.client.describe import describe
+from lookahead.core import config
 from lookahead.core.errors import UsageError
 from lookahead.core.machine import allow_most_files
 from lookahead.report.summary import used
 from lookahead.sim.client import SimClient
+from lookahead.store.base import Kind
 
 _LEAD_SECONDS = 3.0  # For the worker processes to start.
 _DRAIN_SECONDS = 120.0  # For a finished run's unwanted calls to end.
+_ADDED_A_RUN = 8
+UNFINISHED = "it had not ended when --patience ran out"
 
 
 class Load(NamedTuple):
@@ -35,6 +40,7 @@ class Load(NamedTuple):
     workers: int
     time_limit: float
     sequential: bool = False
+    patience: float | None = None  # After the last arrival, for the runs to end.
 
 
 class Outcome(msgspec.Struct):
@@ -50,7 +56,11 @@ class Outcome(msgspec.Struct):
     attempts: int = 0
     first_call: float = 0.0
     calls: int = 0
-    latency: float = 0.0  # Of its consumed calls, in sum.
+    latency: float = 0.0  # Of its consumed calls and its stated local work, in sum.
+    limit: float = 0.0  # The same with every branch foreseen and no quota. Side effects and local work stay in order.
+    host: str = ""  # Of its last runner.
+    parts: dict[str, float] = {}  # Of its wait, if it was right: see `waits`.
+    added: list[float] = []  # A sample of those that `waits.split` gives.
     model_needed: float = 0.0
     model_spent: float = 0.0
     tokens_needed: int = 0
@@ -89,12 +99,13 @@ def _work(load: Load, name: str, began: float, share: list[tuple[int, Arrival]])
     allow_most_files()
     threading.stack_size(512 << 10)
     worker = _Worker(load, began, [arrival for _, arrival in share])
-    with ThreadPoolExecutor(len(share) or 1) as threads:
-        pending = []
-        for number, arrival in share:
-            time.sleep(max(0.0, began + arrival.at - time.time()))
-            pending.append(threads.submit(worker.attend, f"{name}-{number}", number, arrival))
-        return [outcome.result() for outcome in pending]
+    threads, pending = ThreadPoolExecutor(len(share) or 1), {}  # Those that still wait end with this process.
+    for number, arrival in share:
+        time.sleep(max(0.0, began + arrival.at - time.time()))
+        unfinished = Outcome(arrival.at, arrival.script.stem, arrival.task, f"{name}-{number}", [UNFINISHED])
+        pending[threads.submit(worker.attend, unfinished.run, number, arrival)] = unfinished
+    wait(pending, load.patience)
+    return [outcome.result() if outcome.done() else unfinished for outcome, unfinished in pending.items()]
 
 
 class _Worker:
@@ -105,6 +116,7 @@ class _Worker:
         self._sims = [SimClient(url) for url in load.simulators]
         self._scales = [sim.stats()["scale"] for sim in self._sims]
         self._clocks_ahead = [sim.clock_ahead() for sim in self._sims]
+        self._hosts = {node.name: node.host for node in config.load(load.cluster).nodes}
         self._replays = threading.Semaphore(2)
 
     def attend(self, run: str, number: int, arrival: Arrival) -> Outcome:
@@ -143,7 +155,14 @@ class _Worker:
             return
         outcome.first_call = log[0]["start"] - zero - arrival.at
         with self._replays:
-            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log)
+            work = self._load.work * self._scales[shard]
+            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log, skipped_work=work)
+        if not verdict.faults:
+            due, trace, ahead = self._began + arrival.at, read_trace(stderr), self._clocks_ahead[shard]
+            outcome.parts, added = split(trace, verdict.served, due, due + outcome.wait, ahead)
+            outcome.limit, outcome.added = verdict.ideal, added[:: len(added) // _ADDED_A_RUN + 1]
+        places = self._client.record(outcome.run, [Kind.PLACE]).places
+        outcome.host = self._hosts.get(places[max(places)].runner, "") if places else ""
         outcome.faults, outcome.calls, outcome.latency = verdict.faults, verdict.calls, verdict.plain
         outcome.model_needed, outcome.model_spent = verdict.model_needed, verdict.model_spent
         outcome.tokens_needed, outcome.tokens_billed = verdict.tokens_needed, sum(e.get("billed", 0) for e in log)

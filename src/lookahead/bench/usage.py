@@ -31,6 +31,7 @@ class Use(msgspec.Struct):
 class Sample(msgspec.Struct):
     time: float
     roles: dict[str, Use]
+    machine: dict[str, float] = {}  # Counters, whose rates are shares of its time or megabytes a second.
 
 
 class Sampler:
@@ -77,7 +78,19 @@ class Sampler:
                 self._seen[root] = max(cpu, before)
         for role, use in roles.items():
             use.cpu = self._spent[role]
-        self.samples.append(Sample(time.time(), dict(roles)))
+        self.samples.append(Sample(time.time(), dict(roles), _machine()))
+
+
+def _machine() -> dict[str, float]:
+    cpu, cores, disk = psutil.cpu_times(), psutil.cpu_count() or 1, psutil.disk_io_counters(perdisk=True)
+    sent = [it.bytes_sent for name, it in psutil.net_io_counters(pernic=True).items() if name != "lo"]
+    return {
+        "computing": (cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq) / cores,
+        "taken by the host": cpu.steal / cores,
+        "idle": (cpu.idle + cpu.iowait) / cores,
+        "disk busy": max((it.busy_time for it in disk.values()), default=0) / 1000,
+        "MB/s sent": max(sent, default=0) / 1e6,
+    }
 
 
 def _keeper_of(pid: int) -> int | None:

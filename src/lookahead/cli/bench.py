@@ -47,6 +47,7 @@ _SHARE = click.FloatRange(0, 1)
 )
 @click.option("--workers", type=_COUNT, default=max(1, min(8, (os.cpu_count() or 1) // 4)), help="Client processes.")
 @click.option("--time-limit", type=_POSITIVE, default=7200, help="Seconds after which a run is stopped, and is wrong.")
+@click.option("--patience", type=_POSITIVE, help="Seconds after the last arrival at which to report, ended or not.")
 @click.option("--runners", type=_COUNT, default=4, help="Without --cluster.")
 @click.option("--gateways", type=_COUNT, default=2, help="Without --cluster.")
 @click.option("--quota", type=_COUNT, show_default="450 slot-seconds a script", help="Model slots, without --cluster.")
@@ -57,13 +58,18 @@ _SHARE = click.FloatRange(0, 1)
 @click.option("--cut-rate", type=_SHARE, default=0, help="The share of streams that are cut halfway, without --sim.")
 @click.option("--watch", is_flag=True, help="Send no load; measure this machine's nodes of --cluster for --seconds.")
 @click.option("--json", "json_file", type=click.File("w", lazy=True), help="Also write every run and sample here.")
-def bench(watch: bool, json_file: IO[str] | None, **options: Any) -> None:
+@click.option(
+    "--report", "reports", metavar="FILE", multiple=True, help="Send no load; join the tables of these --json."
+)
+def bench(watch: bool, reports: tuple[str, ...], json_file: IO[str] | None, **options: Any) -> None:
     """Put an open-loop load on a cluster, and check every answer.
 
     Exits with 1 if any run went wrong.
     """
     from lookahead.bench import campaign
 
+    if reports:
+        return _print_tables([campaign.read_report(path) for path in reports])
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that a cluster started here is stopped.
     if watch and not options["cluster"]:
         raise click.UsageError("--watch needs --cluster")
@@ -76,6 +82,7 @@ def bench(watch: bool, json_file: IO[str] | None, **options: Any) -> None:
     if speedup := dict(report.get("speedup", {})):
         over = "speedup" if "sequential" in report else "speedup, estimated"
         _print_table({over: speedup.pop("median_by_script") | speedup})
+    _print_tables([report])
     wrong = [run for side in sides.values() for run in side.get("runs", ()) if run["faults"]]
     for run in wrong[:10]:
         click.echo(f"WRONG {run['run']} ({run['script']} {run['task']}): {run['faults'][0]}")
@@ -84,14 +91,22 @@ def bench(watch: bool, json_file: IO[str] | None, **options: Any) -> None:
     sys.exit(bool(wrong))
 
 
-def _print_table(columns: dict[str, dict[str, Any]]) -> None:
+def _print_tables(reports: list[dict[str, Any]]) -> None:
+    from lookahead.bench.tables import tables
+
+    for title, rows in tables(reports).items():
+        names = dict.fromkeys(name for row in rows.values() for name in row)
+        _print_table({name: {label: row.get(name) for label, row in rows.items()} for name in names}, title)
+
+
+def _print_table(columns: dict[str, dict[str, Any]], title: str = "") -> None:
     from rich.console import Console
     from rich.table import Column, Table
 
     def cell(value: float | None) -> str:
         return "" if value is None else f"{value:,.0f}" if isinstance(value, int) or value >= 1000 else f"{value:.3f}"
 
-    table = Table("", *(Column(name, justify="right") for name in columns), box=None)
+    table = Table(title, *(Column(name, justify="right") for name in columns), box=None)
     for name in dict.fromkeys(name for column in columns.values() for name in column):
         table.add_row(name, *(cell(column.get(name)) for column in columns.values()))
-    Console(markup=False).print(table, "")
+    Console(markup=False, width=160).print(table, "")

@@ -59,6 +59,7 @@ def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | No
 @click.option("--stall-rate", default=0.0, help="The share of model calls that take --stall-seconds longer.")
 @click.option("--stall-seconds", default=20.0, help="Multiplied by --scale.")
 @click.option("--tls", is_flag=True, help="Also serve over TLS. GET /stats has the port and the certificate.")
+@click.option("--tls-port", type=click.IntRange(0, 65535), default=0, help="As --port, for TLS. 0 picks free ports.")
 @click.option("--name", "names", multiple=True, help="A host name for that certificate, besides this machine's.")
 @click.option("--failure-rate", default=0.0, help="The share of model calls and searches that get 503.")
 @click.option("--drop-rate", default=0.0, help="The share of them whose connection is closed with no reply.")
@@ -81,7 +82,7 @@ def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | No
 @click.option("--prefix-cache", is_flag=True, help="Cache prompt prefixes, and report hits in the usage figures.")
 @click.option("--rules", type=click.File("rb"), callback=_rules, help="JSON file of {prompt regex: reply template}.")
 @click.option("--log-file", type=click.Path(dir_okay=False, writable=True), help="Append each ended call, as JSON.")
-def sim(host: str, port: int, processes: int, **settings: Any) -> None:
+def sim(host: str, port: int, processes: int, tls_port: int, **settings: Any) -> None:
     """Serve a simulated model, search, files and sandbox.
 
     Prints each simulator's URL once it is ready, and runs until it is interrupted.
@@ -93,6 +94,7 @@ def sim(host: str, port: int, processes: int, **settings: Any) -> None:
             raise click.FileError(settings["log_file"], error.strerror) from None
     with ExitStack() as stack, suppress(KeyboardInterrupt):
         for index in range(processes):
-            click.echo(stack.enter_context(Simulator(host, port and port + index, **settings)).url)
+            simulator = Simulator(host, port and port + index, tls_port=tls_port and tls_port + index, **settings)
+            click.echo(stack.enter_context(simulator).url)
         os.wait()
         raise UsageError("a simulator process died; its error is above")

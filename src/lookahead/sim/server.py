@@ -201,7 +201,7 @@ def serve(settings: Settings, listener: socket.socket) -> None:
 
         host = listener.getsockname()[0]
         names = list(dict.fromkeys([*settings.names, *["localhost"] * host.startswith("127."), socket.gethostname()]))
-        secure, (context, certificate) = socket.create_server((host, 0)), self_signed(names)
+        secure, (context, certificate) = socket.create_server((host, settings.tls_port)), self_signed(names)
         routes.tls = {"port": secure.getsockname()[1], "names": names, "certificate": certificate}
         sites.append((secure, context))
     gc.freeze()

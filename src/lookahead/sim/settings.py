@@ -64,6 +64,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stall_rate: _Share = 0.0
     stall_seconds: _Seconds = 20.0
     tls: bool = False
+    tls_port: int = 0
     names: tuple[str, ...] = ()
     failure_rate: _Share = 0.0
     drop_rate: _Share = 0.0

@@ -203,3 +203,12 @@ def crunch(text, seconds):
     for step in range(int(seconds * STEPS_A_SECOND)):
         state = (state * 31 + step) % 1_000_003
     return number if state >= 0 else state
+
+
+if _replay is not None:
+    _crunch = crunch
+
+    def crunch(text, seconds):
+        """A replay may skip the work, so it says how much there was."""
+        print(f"work {seconds:f}", file=_trace)
+        return _crunch(text, seconds)
