@@ -36,7 +36,7 @@ MEAN_SECONDS, MEAN_CALLS, SECONDS = 6.4, 57, 400
 OFF = {
     "the controller": ("lookahead.quota.congestion.Congestion.admits_guess", lambda *_: True),
     "the allowance of tokens": ("lookahead.calls.waste.FIRST_TOKENS", 10**12),
-    "the wider start of proven code": ("lookahead.calls.history.History.proven", lambda *_: 0),
+    "the wider start of proven code": ("lookahead.calls.history.History.teach", lambda *_: None),
     "the budget of bytes": ("lookahead.calls.waste.MOST_BYTES", 1 << 50),
     "the reserve": (f"{__name__}.reserve_of", lambda slots: 0),
     "fair shares": (f"{__name__}.owner_of", lambda program: SameForTurns(program=program)),

@@ -12,6 +12,7 @@ from support.waiting import wait_until
 
 from lookahead.agent.director import LONGEST_SLEEP, Director
 from lookahead.agent.kin import Kin
+from lookahead.agent.odds import BranchCounts
 from lookahead.core.messages import Call, Snapshot
 from lookahead.shadow.processes import snapshot
 from lookahead.shadow.processes.doorkeeper import Doorkeeper
@@ -36,7 +37,7 @@ class Fork:
 def waiting_script():
     """Gives a director, and the times at which it has asked for a snapshot."""
     asked = []
-    director = Director(lambda message: asked.append(time.monotonic()), lambda _: None, None, float, Kin())
+    director = Director(lambda message: asked.append(time.monotonic()), lambda _: None, BranchCounts(), float, Kin())
     with contextlib.closing(director):
         director.reached("key.0.0.0", Call("ask", "model", "script.py:1"))
         assert len(asked) == 1

@@ -5,11 +5,13 @@ import signal
 import uuid
 
 import pytest
-from support.clusters import running_cluster
+from support.clusters import primary, running_cluster
 from support.scripts import TOOLS
 from support.teams import Team
+from support.waiting import wait_until
 
 from lookahead.cluster import layout
+from lookahead.core import learning
 from lookahead.core.config import load
 
 
@@ -66,6 +68,23 @@ def test_its_calls_overlap_and_it_cannot_see_a_cluster_toml_that_is_replaced(clu
         print(os.path.exists("{cluster.config}"))
     """
     assert held(source, 3, lambda: layout.remove_nodes(load(cluster.dir), [])).stdout == b"False\n"
+
+
+def test_what_its_run_has_taught_is_kept_in_the_store_for_its_team(cluster, held):
+    source = """
+        from agent_tools import ask
+        for word in "abcdefg":
+            if not ask(word):
+                print(word)
+    """
+    assert held(source, 7).code == 0
+    with primary(load(cluster.dir)) as store:
+
+        def widths():
+            rows = store.execute("SELECT team, known FROM programs")
+            return [(team, learning.unpack(known).calls) for team, known in rows]
+
+        wait_until(lambda: ("red", {"model": 7}) in widths(), 120)
 
 
 def test_its_forks_and_programs_get_slots(client, scripts):

@@ -7,6 +7,8 @@ import sys
 
 from support.waiting import until
 
+from lookahead.core import learning
+
 SCRIPT = """
 import os, sys, time
 from lookahead import tool
@@ -29,9 +31,10 @@ async def test_a_killed_script_forfeits_the_width_of_its_last_run(tmp_path):
         return subprocess.run(command, env=os.environ | {"LOOKAHEAD_STATE": str(tmp_path / "state")}).returncode
 
     def widths():
-        return [file.read_text() for file in (tmp_path / "state").rglob("calls-1-*")]
+        files = [file for file in (tmp_path / "state").rglob("program-*") if not file.suffix]
+        return [learning.unpack(file.read_bytes()).calls.get("model", 0) for file in files]
 
     assert run(0) == 0
-    await until(lambda: "3" in widths())
+    await until(lambda: 3 in widths())
     assert run(signal.SIGKILL) == -signal.SIGKILL
-    await until(lambda: set(widths()) == {"0"})
+    await until(lambda: set(widths()) == {0})

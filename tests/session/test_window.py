@@ -6,8 +6,9 @@ import pytest
 from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
-from lookahead.calls.history import History
+from lookahead.calls.history import LocalHistory
 from lookahead.calls.waste import Cost, Waste
+from lookahead.core.learning import Known, Lesson
 from lookahead.core.messages import Guess, Plan
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
@@ -107,5 +108,6 @@ def test_quick_calls_count_by_their_number(lost, seconds, allows):
 
 
 def test_history_is_kept_in_its_folder(tmp_path):
-    History(tmp_path).ended("calls", "code", 200)
-    assert (History(tmp_path).proven("calls", "code"), History(tmp_path).proven("tokens", "code")) == (200, 0)
+    LocalHistory(tmp_path).teach("code", Lesson(True, 0, {"model": 200}))
+    assert LocalHistory(tmp_path).known("code") == Known(1, 0, {"model": 200})
+    assert LocalHistory(tmp_path).known("other code") == Known()

@@ -41,7 +41,7 @@ def offering(function, args=("some text",)):
                 compute()
             links.send(own_link, offer.refusal)
 
-        if offer.refusal or not offer.run_apart(run, link, may_cancel=True):
+        if offer.refusal or not offer.run_apart(run, link):
             links.send(link, offer.refusal)
 
     return work

@@ -4,24 +4,23 @@ from __future__ import annotations
 
 import contextlib
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
 from lookahead.core import wire
+from lookahead.core.learning import Counts, add_counts
 
 _VERSION = 1
-_MOST = 40.0
-"""Earlier runs count as at most this many outcomes, so that a run on other data soon has its say."""
-
-Counts = tuple[float, float]
 
 
 class BranchCounts:
-    """A branch's name starts with a checksum of its source file, and there is one file of counts for each."""
+    """A branch's name starts with a checksum of its source file."""
 
-    def __init__(self, folder: Path | None) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path | None = None, given: Mapping[str, Counts] | None = None) -> None:
+        """A local run has a `folder`, with the counts of each source file. On a cluster, earlier counts are `given`."""
+        self._folder, self._given = folder, given or {}
         self._earlier: dict[str, dict[str, Counts]] = {}
-        self._now: dict[str, Counts] = {}
+        self.now: dict[str, Counts] = {}
         self._seen: set[tuple[str, str]] = set()
 
     def earlier(self, version: str) -> dict[str, Counts]:
@@ -30,7 +29,7 @@ class BranchCounts:
         return self._earlier[version]
 
     def of(self, branch: str) -> Counts:
-        before, now = self.earlier(branch.partition(":")[0]).get(branch, (0, 0)), self._now.get(branch, (0, 0))
+        before, now = self.earlier(branch.partition(":")[0]).get(branch, (0, 0)), self.now.get(branch, (0, 0))
         return before[0] + now[0], before[1] + now[1]
 
     def add(self, branch: str, occasion: str, taken: bool) -> bool:
@@ -38,22 +37,16 @@ class BranchCounts:
         if (branch, occasion) in self._seen:
             return False
         self._seen.add((branch, occasion))
-        yes, no = self._now.get(branch, (0, 0))
-        self._now[branch] = yes + taken, no + (not taken)
+        yes, no = self.now.get(branch, (0, 0))
+        self.now[branch] = yes + taken, no + (not taken)
         return True
 
     def save(self) -> None:
         """Runs that end at one moment may lose each other's counts, which costs nothing but accuracy."""
         if not self._folder:
             return
-        for version in {branch.partition(":")[0] for branch in self._now}:
-            counts = self._load(version)
-            for branch, (yes, no) in self._now.items():
-                if branch.startswith(version):
-                    before = counts.get(branch, (0, 0))
-                    yes, no = yes + before[0], no + before[1]
-                    scale = min(1.0, _MOST / (yes + no))
-                    counts[branch] = yes * scale, no * scale
+        for version in {branch.partition(":")[0] for branch in self.now}:
+            counts = add_counts(self._load(version), _of_file(self.now, version))
             with contextlib.suppress(OSError):
                 self._folder.mkdir(0o700, parents=True, exist_ok=True)
                 draft = self._folder / f"{version}.{os.getpid()}"
@@ -66,4 +59,8 @@ class BranchCounts:
             if self._folder and version.isalnum():
                 stored, counts = wire.unpack((self._folder / version).read_bytes())
                 return dict(counts) if stored == _VERSION else {}
-        return {}
+        return _of_file(self._given, version)
+
+
+def _of_file(counts: Mapping[str, Counts], version: str) -> dict[str, Counts]:
+    return {branch: pair for branch, pair in counts.items() if branch.partition(":")[0] == version}

@@ -1,60 +1,75 @@
-"""What each program's runs have shown, for its next ones: how wide they may start, and which streams they gather."""
+"""What each program's runs have shown, for its next ones: see `core.learning`."""
 
 from __future__ import annotations
 
 import contextlib
-import zlib
-from collections.abc import Iterable
+import os
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 
 from lookahead.calls.safe_places import ProgramPlaces
+from lookahead.core import learning
+from lookahead.core.identity import digest
 from lookahead.core.job import Job
+from lookahead.core.learning import Known, Lesson
 
-_MOST_FIGURES = 16_384
-_MOST_PROGRAMS = 4096
+MOST_PROGRAMS = 4096
 
 
 class History:
-    """A gateway keeps it in memory. `lookahead run` gives it a folder, with a file for each figure."""
+    """Holds it in memory, by `Job.program`, which names the team. Whoever keeps it for longer sets `on_lesson`."""
 
-    def __init__(self, folder: Path | None = None) -> None:
-        self._folder = folder
-        self._figures: dict[tuple[str, str], int] = {}
-        self._places: dict[tuple[str, int], ProgramPlaces] = {}  # The last was used last.
+    def __init__(self) -> None:
+        self._known: dict[str, Known] = {}  # The last was changed last.
+        self.on_lesson: Callable[[str, Lesson], None] = lambda program, lesson: None
+
+    def known(self, program: str) -> Known:
+        return self._known.get(program) or Known()
+
+    def take(self, program: str, known: Known) -> None:
+        """Replace what is known of a program."""
+        self._known.pop(program, None)
+        self._known[program] = known
+        if len(self._known) > MOST_PROGRAMS:
+            del self._known[next(iter(self._known))]
+
+    def teach(self, program: str, lesson: Lesson) -> None:
+        if lesson != Lesson():
+            self.on_lesson(program, lesson)
+            self.take(program, learning.merged(self.known(program), lesson))
 
     def places(self, job: Job, variables: Iterable[str]) -> ProgramPlaces:
         """Return what is known of the team's runs of this code with the same options and names of `variables`.
 
         An option such as `--verbose` may make a line print, as may a terminal. The rows of a batch differ in neither.
         """
-        options = frozenset(word.partition("=")[0] for word in job.args if word.startswith("-") and " " not in word)
-        key = job.program, hash((options, frozenset(variables), job.line_buffered))
-        found = self._places.pop(key) if key in self._places else ProgramPlaces()
-        self._places[key] = found
-        if len(self._places) > _MOST_PROGRAMS:
-            del self._places[next(iter(self._places))]
-        return found
+        options = {word.partition("=")[0] for word in job.args if word.startswith("-") and " " not in word}
+        way = digest(ascii((sorted(options), sorted(variables), job.line_buffered)).encode())
+        return ProgramPlaces(way, partial(self.known, job.program), partial(self.teach, job.program))
 
-    def proven(self, unit: str, program: str) -> int:
-        """Return how many "tokens" or "calls" the program's last run consumed, or 0 if that did not end well."""
-        if (unit, program) not in self._figures and (file := self._file(unit, program)):
-            with contextlib.suppress(OSError, ValueError):
-                self._figures[unit, program] = int(file.read_text())
-        return self._figures.get((unit, program), 0)
 
-    def ended(self, unit: str, program: str, consumed: int) -> None:
-        """Keep what a run has consumed. Give 0 for a run that failed."""
-        if consumed == self.proven(unit, program):
-            return
-        self._figures.pop((unit, program), None)
-        self._figures[unit, program] = consumed
-        if len(self._figures) > _MOST_FIGURES:
-            del self._figures[next(iter(self._figures))]
-        if file := self._file(unit, program):
+class LocalHistory(History):
+    """For `lookahead run`: a file for each program. Runs that end at one moment may lose each other's lessons."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self._folder = folder
+
+    def known(self, program: str) -> Known:
+        if program not in self._known:
             with contextlib.suppress(OSError):
-                file.parent.mkdir(0o700, parents=True, exist_ok=True)
-                file.touch(0o600)
-                file.write_text(str(consumed))
+                self.take(program, learning.unpack(self._file(program).read_bytes()))
+        return super().known(program)
 
-    def _file(self, unit: str, program: str) -> Path | None:
-        return self._folder and self._folder / f"{unit}-1-{zlib.crc32(program.encode(errors='replace')):08x}"
+    def teach(self, program: str, lesson: Lesson) -> None:
+        super().teach(program, lesson)
+        with contextlib.suppress(OSError):
+            self._folder.mkdir(0o700, parents=True, exist_ok=True)
+            draft = self._file(program).with_suffix(f".{os.getpid()}")
+            draft.touch(0o600)
+            draft.write_bytes(learning.pack(self.known(program)))
+            draft.replace(self._file(program))
+
+    def _file(self, program: str) -> Path:
+        return self._folder / f"program-{digest(program.encode(errors='surrogatepass'))}"

@@ -14,6 +14,7 @@ from collections import defaultdict
 from lookahead.calls.history import History
 from lookahead.calls.occurrence import Occurrence
 from lookahead.calls.waste import SURE, Waste
+from lookahead.core.learning import Lesson
 from lookahead.quota.ranking import Ranking
 
 _MOST_PASSED_OVER = 32  # A smaller guess may fit where a larger one does not.
@@ -65,9 +66,8 @@ class Proposals:
 
     def waste(self, quota: str | None) -> Waste:
         if quota not in self.wastes:
-            tokens = self._history.proven("tokens", self._program)
-            calls = self._history.proven("calls", f"{self._program} {quota}")
-            self.wastes[quota] = Waste(self._max_waste, tokens, calls)
+            known = self._history.known(self._program)
+            self.wastes[quota] = Waste(self._max_waste, known.tokens, known.calls.get(quota or "", 0))
         return self.wastes[quota]
 
     def ended(self, is_well: bool) -> None:
@@ -75,9 +75,8 @@ class Proposals:
         if not self._program:
             return
         tokens = max((waste.used.tokens for waste in self.wastes.values()), default=0)
-        self._history.ended("tokens", self._program, tokens * is_well)
-        for quota, waste in self.wastes.items():
-            self._history.ended("calls", f"{self._program} {quota}", waste.calls_reached * is_well)
+        calls = {quota or "": waste.calls_reached for quota, waste in self.wastes.items()}
+        self._history.teach(self._program, Lesson(True, tokens, calls) if is_well else Lesson(has_ended=True))
 
     def __contains__(self, call: Occurrence) -> bool:
         window = self._windows[call.call.quota]

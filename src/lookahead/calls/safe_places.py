@@ -6,40 +6,43 @@ mid-stream, so one run that acts on a stream there outweighs any number that did
 
 from __future__ import annotations
 
-from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from hashlib import blake2b
 from itertools import islice
 
+from lookahead.core.learning import MOST_PLACES, Known, Lesson
+
 _PROOFS = 3  # Runs that must have ended well, having only gathered at a place, before later runs rely on it.
-_MOST_PLACES = 256
 
 
 class ProgramPlaces:
-    """What the runs of one program, started in one way, have shown."""
+    """What the runs of one program, started in one `way`, have shown."""
 
-    def __init__(self) -> None:
-        self._proofs: Counter[int] = Counter()  # Both are by the hash of a place, whose name may have any length.
-        self._unsafe: set[int] = set()
+    def __init__(
+        self, way: str = "", known: Callable[[], Known] = Known, teach: Callable[[Lesson], object] = bool
+    ) -> None:
+        self._way, self._known, self._teach = way, known, teach
 
     def note_safe(self, places: Iterable[str]) -> None:
         """Count one run that has ended well, and has proved these places."""
-        for place in set(map(hash, places)):
-            if place in self._proofs or len(self._proofs) < _MOST_PLACES:
-                self._proofs[place] += 1
+        self._teach(Lesson(safe=self._digests(places)))
 
     def note_unsafe(self, places: Iterable[str]) -> None:
-        self._unsafe.update(islice(map(hash, places), 0 if self._has_too_many else _MOST_PLACES))
+        self._teach(Lesson(unsafe=self._digests(places)))
 
     def is_proven(self, place: str) -> bool:
-        return self._proofs[hash(place)] >= _PROOFS and not self._has_too_many
+        known = self._known()
+        may_lack_unsafe = len(known.unsafe) >= MOST_PLACES
+        return known.proofs.get(self._digest(place), 0) >= _PROOFS and not may_lack_unsafe
 
     def is_unsafe(self, place: str) -> bool:
-        return hash(place) in self._unsafe
+        return self._digest(place) in self._known().unsafe
 
-    @property
-    def _has_too_many(self) -> bool:
-        """Whether some unsafe places may have gone unnoted."""
-        return len(self._unsafe) >= _MOST_PLACES
+    def _digests(self, places: Iterable[str]) -> tuple[int, ...]:
+        return tuple(map(self._digest, islice(dict.fromkeys(places), MOST_PLACES)))
+
+    def _digest(self, place: str) -> int:
+        return int.from_bytes(blake2b(f"{self._way} {place}".encode(errors="surrogatepass"), digest_size=8).digest())
 
 
 class SafePlaces:

@@ -42,9 +42,9 @@ class Waste:
     """Any guess may turn out to be waste, so its time counts until it is claimed. With a `share`, so do its tokens."""
 
     def __init__(self, share: float | None, proven_tokens: int = 0, proven_calls: int = 0) -> None:
-        """The last run of the same code ended well, having consumed `proven_tokens` and `proven_calls`."""
+        """Recent runs of the same code ended well, having consumed up to `proven_tokens` and `proven_calls`."""
         self._share, self.is_strict = share, share is not None
-        self._first = FIRST_TOKENS + proven_tokens
+        self._first, self._proven_tokens = FIRST_TOKENS + proven_tokens, proven_tokens
         self._proven_calls = proven_calls
         self.hits = 0  # Guesses that the script has reached, whether or not they had started.
         self.was_reached = False
@@ -118,7 +118,7 @@ class Waste:
             fits = out + tokens <= self._share * (used or FIRST_TOKENS)
             self.was_reached |= not fits
             return fits
-        if wasted > FIRST_TOKENS + _DEFAULT_SHARE * used:
+        if wasted > FIRST_TOKENS + _DEFAULT_SHARE * max(used, self._proven_tokens):
             self.was_reached = True
             return False
         left = self._first + _GROWTH * used - out

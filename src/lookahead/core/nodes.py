@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 from lookahead.core.handover import Gone
 from lookahead.core.job import Job
+from lookahead.core.learning import Known, Lesson
 from lookahead.core.messages import Loose, Part
 from lookahead.core.wire import record
 
@@ -132,6 +133,7 @@ class Usage(NamedTuple):
     cores: float | None = None  # Its CPU time over its running time, once it has ended.
     safe_places: tuple[str, ...] = ()  # As in `runner.habits`, once it has ended well.
     unsafe_places: tuple[str, ...] = ()  # As soon as it has printed or acted during a stream from one.
+    branches: dict[str, tuple[float, float]] = Lesson().branches  # As in `Lesson`, once it has ended.
 
 
 @record
@@ -188,6 +190,7 @@ class Assign(NamedTuple):
     store_time: float | None = None  # By the store's clock, which tells a resumed script how long it was down.
     is_alone: bool = False  # All of the run's earlier scripts are known to have ended.
     opened: str | None = None  # If the script may reach only public addresses and these networks: see `core.addresses`.
+    known: Known = Known()  # Of the job's program.
 
 
 @record

@@ -74,9 +74,8 @@ class Workshop:
         self._seal = Seal(hmac.digest(membership.key.encode(), b"cached folders", "sha256"))
         self._hidden = hiding.secret_places(setup)
         self._bundles = data / "bundles"
-        self._branch_counts, self._packages = data / "branches", data / "packages"
-        for folder in (self._bundles, self._branch_counts):
-            folder.mkdir(0o700, parents=True, exist_ok=True)
+        self._packages = data / "packages"
+        self._bundles.mkdir(0o700, parents=True, exist_ok=True)
         self._base_env = {name: value for name, value in os.environ.items() if name not in _OF_THE_OPERATOR}
         self._base_env["PYTHONHASHSEED"] = "0"
         ceilings = (str(self.folders.root), self._base_env.get("GIT_CEILING_DIRECTORIES"))
@@ -103,9 +102,6 @@ class Workshop:
                 *(to_moat, whose),
             )
         self.has_walls, self.has_moat = not obstacle, not (obstacle or to_moat)
-
-    def branch_counts(self, team: str) -> Path:
-        return self.enclosures.folder_of(team) / "branches" if team else self._branch_counts
 
     async def start(self, assign: Assign, claimed: Folder, fetch: Fetch, before_fork: Callable[[], None]) -> Process:
         """Raises `CannotStart`, `CannotInstall`, `BadBundle` or `OSError`."""

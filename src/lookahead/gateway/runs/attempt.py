@@ -17,6 +17,7 @@ from lookahead.calls.hub import Hub
 from lookahead.calls.ledger import OWN
 from lookahead.calls.session import Orphan, Session
 from lookahead.core.handover import Adopt, NoScript, Rejoined, Release, Restore, Sync, Synced, seal_of
+from lookahead.core.learning import Lesson
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Exit, Made, Need, Park, Plan, Pull, Trail, hung_up
 from lookahead.core.nodes import (
@@ -148,6 +149,7 @@ class Attempt:
         if (lead := self._hub.store_lead) is not None:
             assign = assign._replace(store_time=time.monotonic() + lead)
         assign, cores = assign._replace(opened=self._opened), self.witness.program.cores
+        assign = assign._replace(known=self._hub.history.known(job.program))
         runner.channel.send(assign._replace(suspect=self.is_suspect, cores=cores, is_alone=is_alone))
 
     def _is_local(self, runner: Runner | None) -> bool:
@@ -221,6 +223,7 @@ class Attempt:
         elif kind is Usage:
             self.session.safe_places.program.note_unsafe(message.unsafe_places)
             self.session.safe_places.program.note_safe(message.safe_places)
+            self._hub.history.teach(self._claim.job.program, Lesson(branches=message.branches))
         elif kind is Sync and not self.session.detached:
             return self.session.recorder.after(lambda: self._send(Synced()))
         elif kind is Restore:

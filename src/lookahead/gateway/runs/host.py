@@ -98,6 +98,7 @@ class Host:
         self._claiming = asyncio.Lock()
         self.draining = False
         self.keys_of: Callable[[str], Awaitable[dict[str, str] | None]] | None = None  # A team's stored keys.
+        self.recall: Callable[[str], Awaitable[None]] | None = None  # Updates the hub's history of a program.
         self.on_exit: Callable[[str], Coroutine[Any, Any, None]] | None = None  # Told of each run that finishes.
         self.counters: Counter[str] = Counter()
         self._running_seconds, self._counted_at = 0.0, time.monotonic()
@@ -413,6 +414,8 @@ class Host:
                 if (keys := await self.keys_of(claim.job.team)) is None:
                     return "a key of its team was encrypted under another secret: store that again, and resume it"
                 attempt.env = with_keys(attempt.env, keys)
+            if self.recall:
+                await self.recall(claim.job.program)
             record = await attempt.session.open(fresh=claim.epoch == claim.base + 1 and not claim.job.is_retry)
             attempt.witness.resume_from(record.trail)
             lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
