@@ -44,6 +44,7 @@ from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
 from lookahead.quota.limit import Limit
+from lookahead.record import trail
 from lookahead.runner import backlog
 from lookahead.runner.sender import Line
 from lookahead.runner.uplink import Uplink
@@ -107,6 +108,21 @@ class World:
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
         self.uplink, self.stopped, self.counters = None, asyncio.get_running_loop().create_future(), Counter()
         self.agent = Agent(self.to_script, lambda message: self.uplink.from_script(message), sequential=True)
+        self.acts, self.uncaused = (
+            [],
+            [],
+        )  # Each act is the trail's and the output's length before it, and what was read.
+        self.write, self.store.write = self.store.write, self.write_and_check
+
+    async def write_and_check(self, batches):
+        """No write leaves the record with an act, and without something that the script had read by then."""
+        fenced = await self.write(batches)
+        record = self.acts and self.store.record("run")
+        while self.acts and (len(record.trail) > self.acts[0][0] or len(record.output[1]) > self.acts[0][1]):
+            key, seen = self.acts.pop(0)[2]
+            if record.parts.get(key, [])[: len(seen)] != seen:
+                self.uncaused.append(key)
+        return fenced
 
     # Gateways.
 
@@ -223,21 +239,25 @@ class World:
 
     # The script.
 
-    async def hear(self, key):
+    async def hear(self, key, reading=""):
         hearing = asyncio.create_task(self.inbox[key].get())
         await asyncio.wait([hearing, self.stopped], return_when=asyncio.FIRST_COMPLETED)
         if self.stopped.done():
             hearing.cancel()
-            raise Stopped(key)
+            raise Stopped(key or reading)
         return hearing.result()
 
-    async def note(self, text):
+    async def note(self, text, reading=""):
         awaited, tell = self.rng.random() < 0.3, self.agent.from_script
-        tell(Trail(len(self.trail), (text, text + b"'"), awaited))
-        self.trail += text, text + b"'"
+        for key, seen in list(self.seen.items())[-1:]:
+            if seen and not seen[-1].last:
+                self.acts.append((len(self.trail), len(self.printed), (key, [*seen])))
+        entries = text, trail.encode(trail.Strayed(0, text.decode()))
+        tell(Trail(len(self.trail), entries, awaited))
+        self.trail += entries
         self.uplink.from_script(Output(1, len(self.printed), text))
         self.printed += text
-        while awaited and (await self.hear("")).length < len(self.trail):
+        while awaited and (await self.hear("", reading)).length < len(self.trail):
             pass
         assert not awaited or self.store.record("run").trail == self.trail
 
@@ -254,13 +274,16 @@ class World:
                 while await self.hear(key) != Kept(key, part.number):
                     pass
             seen.append(part if is_own else await self.hear(key))
-            assert self.store.record("run").parts[key][: len(seen)] == seen
+            if seen[-1].last or is_own:
+                assert self.store.record("run").parts[key][: len(seen)] == seen
+            elif self.rng.random() < 0.3:
+                await self.note(key.encode(), reading=key)
             assert len({part.data for part in seen}) == 1
         if not (seen and seen[-1].last):
             tell(Leave(key))
 
     async def script(self):
-        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(14)]
+        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(18)]
         for at, key in enumerate(keys):
             ahead = [later for later in keys[at + 1 : at + 4] if later.startswith(("read", "stream"))]
             add = (*self.rng.sample(ahead, len(ahead) // 2), f"wrong{at}")
@@ -296,7 +319,7 @@ async def schedule(seed, runner_sends=False):
     assert (now < FAULT_SECONDS or not world.could_park) if end == "Park" else now < 200
     assert not faults.done() or faults.result() is None
     assert all(count == 1 for key, count in world.server.sent.items() if "effect" in key)
-    assert not errors
+    assert not errors and not world.uncaused
     faults.cancel()
     for hub in world.hubs:
         await hub.close()

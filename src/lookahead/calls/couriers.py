@@ -12,7 +12,6 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
-from lookahead.calls.saver import HOLD_SECONDS
 from lookahead.core import orders
 from lookahead.core.messages import Part
 from lookahead.core.nodes import BEAT_SECONDS
@@ -40,7 +39,6 @@ class Order:
         self.longest_seconds = 0.0  # For how long its server may work on it unseen,
         self.ends_at_hang_up = False  # and whether that work ends with its runner.
         self.is_heard = True  # This gateway wants its parts.
-        self.may_gather = False  # The script can afford that the latest part waits for a shared commit.
         self._news: deque[Came | Overran | Landed] = deque()
         self._waiter: asyncio.Future[None] | None = None
 
@@ -52,7 +50,6 @@ class Order:
                 await self._waiter
             news = self._news.popleft()
             if isinstance(news, Came):
-                self.may_gather = news.may_wait >= HOLD_SECONDS
                 yield news.part
                 if news.part.last:
                     return

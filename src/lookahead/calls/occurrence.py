@@ -27,7 +27,7 @@ from lookahead.calls.tariff import Order
 from lookahead.calls.timeline import Timeline
 from lookahead.calls.verdicts import Verdict, is_turned_away, says_nothing
 from lookahead.calls.vetting import Ruling, Vetting, awaits_rest, is_vetted, note_model
-from lookahead.core.identity import is_stored, may_go_stale
+from lookahead.core.identity import is_lookup_key, is_stored, may_go_stale
 from lookahead.core.messages import (
     LEAST_DELAY,
     REFUSED_FOR_GUESSES,
@@ -55,6 +55,7 @@ from lookahead.transport.framing import header
 _log = logging.getLogger(__name__)
 _numbers = count()
 _LOOK_SECONDS = 0.05
+_MOST_DEFERRED_BYTES = 1 << 20
 _FAILED_FOR_GUESSES = (
     "this side effect failed while lookahead's early calls were at its server, which may yet have carried it out. "
     "A --quota for that server prevents this"
@@ -107,6 +108,7 @@ class Occurrence:
         self.reading: tuple[str, ...] = ()  # Likewise.
         self.track: tuple[int, ...] = ()  # Likewise.
         self.will_request, self.url = False, ""  # Likewise.
+        self.may_write_unseen = False  # Likewise.
         self.asked: Need | None = None  # For a side effect that the present attempt waits for.
         self.flight: Flight | None = None
         self.inherited = False  # An earlier attempt started it.
@@ -116,6 +118,8 @@ class Occurrence:
         self.rate_seconds_before = math.inf  # Its gate's `rate_seconds` when the script reached it.
         self._parts: list[Part] = []
         self._saved = self._shown = 0  # Counts of parts.
+        self._deferred: list[Part] = []  # Its latest parts, if the script may read them and no write has them yet.
+        self._was_deferred = False
         self._listening = True  # Whether the attempt wants its parts: not if it made them, or has not asked yet.
         self._intent: bool | None = None  # Whether an intent is saved yet, until the side effect is sent.
         self._never_left = False  # It is a side effect that failed before it was sent.
@@ -207,7 +211,7 @@ class Occurrence:
     def is_owed(self) -> bool:
         """The script may have the start of this read's answer, and only this gateway can get the rest."""
         is_ours = self.flight and self.flight.by_node and not self.flight.at_runner
-        is_unsaved = self._saved and (self._saved < len(self._parts) or not self.done)
+        is_unsaved = (self._saved or self._was_deferred) and (self._saved < len(self._parts) or not self.done)
         return bool(is_ours and is_unsaved and not (self.effect or self.may_be_endless))
 
     # From the session.
@@ -396,6 +400,7 @@ class Occurrence:
 
     def abort(self) -> None:
         """Stop for good."""
+        self._save_deferred()
         if self.is_unsent:
             self.session.recorder.unsent(self.key)
         self._intent = None
@@ -414,6 +419,7 @@ class Occurrence:
     def detach(self) -> bool:
         """The attempt is over. Returns whether this is of use to the next."""
         self._listening = False
+        self._save_deferred()
         if self._never_left:  # Another attempt may send it, so only the store can say whether its failure counts.
             return False
         if self._vetting.is_open and self.needed_at is not None:
@@ -760,12 +766,35 @@ class Occurrence:
             self._save(parts)
 
     def _save(self, parts: list[Part]) -> None:
-        is_early, order = self.needed_at is None, self.flight and self.flight.at_runner
-        may_gather = is_early or bool(order and order.may_gather and self._saved and not self.done)
-        for part in parts:
-            then = functools.partial(self._kept, part.number + 1, is_early) if part is parts[-1] else None
-            span = self._span_to_keep() if part.last else None
-            self.session.recorder.part(part, self.effect, self.done, then, span, awaited=not may_gather)
+        if not parts:
+            return
+        parts, self._deferred = self._deferred + parts, []
+        if self._may_defer and sum(len(part.data) for part in parts) < _MOST_DEFERRED_BYTES:
+            self._deferred, self._was_deferred = parts, True
+            self.session.recorder.defer(self.key, self._save_deferred)
+            self.session.send(Kept(self.key, parts[-1].number, is_deferred=True))
+        else:
+            self._write(parts, awaited=self.needed_at is not None)
+
+    @property
+    def _may_defer(self) -> bool:
+        """Whether the script may read on unsaved, since a resume would ask again unless it had recorded an act.
+
+        A local script's acts do not wait for the recorder. Nor may the id of a stored answer be seen and not saved.
+        """
+        is_read = self.state is State.FETCHING and self._listening and self.session.asks_first
+        is_models = self.estimate and not (self.effect or is_lookup_key(self.key) or is_stored(self.key))
+        return bool(is_read and is_models and self.flight and self.flight.by_node and not self.may_write_unseen)
+
+    def _save_deferred(self) -> None:
+        if parts := self._deferred:
+            self._deferred = []
+            self._write(parts, awaited=False)
+
+    def _write(self, parts: list[Part], awaited: bool) -> None:
+        then = functools.partial(self._kept, parts[-1].number + 1, self.needed_at is None)
+        span = self._span_to_keep() if parts[-1].last else None
+        self.session.recorder.parts(parts, self.effect, then, span, awaited)
 
     def _span_to_keep(self) -> Span | None:
         """Return what the timeline is to say of this call, should its gateway be lost before it can say more."""
@@ -789,7 +818,7 @@ class Occurrence:
         if not self._saved < count <= len(self._parts):
             return
         self._saved = count
-        if self._listening or (self.flight and not self.flight.by_node):
+        if self._listening or self._was_deferred or (self.flight and not self.flight.by_node):
             self.session.send(Kept(self.key, count - 1, self._parts[0].blames_guesses, is_early))
         if self.done and count == len(self._parts):
             self._saving = 0.0 if self.needed_at is None else time.monotonic() - self._done_at

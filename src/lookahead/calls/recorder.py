@@ -3,6 +3,9 @@
 Nobody waits for most of the trail, for output or for the timeline. Those are held for a moment, so that pieces join
 into one row, and go with the attempt's next write if that comes first. The results of guesses gather likewise, until
 the script asks for one.
+
+The start of a model's answer is *deferred*: the script may read it unsaved, and it is written just before the first
+thing that it may have caused. So a record never holds a consequence without its cause.
 """
 
 from __future__ import annotations
@@ -15,9 +18,10 @@ from collections.abc import Callable, Sequence
 from lookahead.calls.hub import Hub
 from lookahead.calls.saver import HOLD_SECONDS, Draft
 from lookahead.core.messages import Output, Part, Trail
+from lookahead.record.past import is_act
 from lookahead.store.base import UNFENCED, Ending, Kind, Row
 from lookahead.store.headway import Headway
-from lookahead.store.record import Mark, Record, Span, part_row, timeline_row, trail_row
+from lookahead.store.record import Mark, Record, Span, part_row, result_rows, timeline_row, trail_row
 
 _HELD_BYTES = 64 << 10
 _SPANS_A_ROW = 64
@@ -41,6 +45,7 @@ class Recorder:
         self._output: dict[int, bytearray] = {}  # The last bytes of each stream.
         self._rows: list[Row] = []
         self._trail_start = 0
+        self._deferred: dict[str, Callable[[], None]] = {}
         self._spans: list[Span] = []
         self._headway = Headway()
         self._span_rows = 0
@@ -68,17 +73,27 @@ class Recorder:
         draft.rows.append(row)
         draft.size += len(row.data)
 
-    def part(
+    def parts(
         self,
-        part: Part,
+        parts: Sequence[Part],
         effect: bool,
-        whole: bool,
         then: Callable[[], None] | None,
         span: Span | None = None,
         awaited: bool = True,
     ) -> None:
-        """`whole` says that the call's last part is saved along with this one. `span` is as in `part_row`."""
-        self.row(part_row(part, effect, None if whole or part.number else self.mark, span), then, awaited)
+        """Save consecutive parts of one call. `span` is as in `part_row`."""
+        self._deferred.pop(parts[0].key, None)
+        mark = None if parts[-1].last or parts[0].number else self.mark
+        if effect:
+            rows = [part_row(it, True, None if it.number else mark, span if it.last else None) for it in parts]
+        else:
+            rows = result_rows(parts, mark, span)
+        for row in rows:
+            self.row(row, then if row is rows[-1] else None, awaited)
+
+    def defer(self, key: str, save: Callable[[], None]) -> None:
+        """Call `save` before any act of the script is written, unless parts of this call are saved first."""
+        self._deferred[key] = save
 
     def hurry(self) -> None:
         """Write now what is gathering, since the script has begun to wait for it."""
@@ -86,15 +101,19 @@ class Recorder:
         self._saver.hurry(self._run, self._epoch)
 
     def intent(self, key: str, then: Callable[[], None]) -> None:
+        self._save_deferred()
         self._intents += 1
         self.row(Row(Kind.INTENT, key, self._epoch, b""), then)
 
     def unsent(self, key: str) -> None:
+        self._save_deferred()
         self._intents -= 1
         self.row(Row(Kind.UNSENT, key, self._epoch, b""))
 
     def trail(self, trail: Trail, then: Callable[[], None] | None) -> None:
         """`then` is called once these entries and all before them are saved."""
+        if self._deferred and (then or any(map(is_act, trail.entries))):
+            self._save_deferred()
         if trail.first != self._trail_start + len(self._trail):
             self._release()
             self._trail_start = trail.first
@@ -110,12 +129,14 @@ class Recorder:
         if output.offset > written:
             raise ValueError(f"output at offset {output.offset} leaves a gap after the {written} bytes so far")
         if data := output.data[written - output.offset :]:
+            self._save_deferred()
             self._written[output.stream] += len(data)
             self._output.setdefault(output.stream, bytearray()).extend(data)
             self._hold(len(data), room=2 if output.stream == 2 else 1)  # A count of that write may come next.
 
     def after(self, then: Callable[[], None]) -> None:
         """`then` is called once everything so far is saved."""
+        self._save_deferred()
         self._draft(then)
 
     def after_either(self, then: Callable[[bool], None]) -> None:
@@ -126,6 +147,7 @@ class Recorder:
         self._draft(then).forget.append(key)
 
     def end(self, ending: Ending, then: Callable[[], None]) -> None:
+        self._save_deferred()
         self._draft(then).ending = ending
 
     def span(self, span: Span, is_urgent: bool = False) -> None:
@@ -154,10 +176,16 @@ class Recorder:
             self._hold(len(row.data))
 
     async def flushed(self) -> None:
+        self._save_deferred()
         self.hurry()
         while self._latest:
             await self._flushed.wait()
             self.hurry()
+
+    def _save_deferred(self) -> None:
+        deferred, self._deferred = self._deferred, {}
+        for save in deferred.values():
+            save()
 
     def _hold(self, size: int, room: int = 1) -> None:
         self._held += size

@@ -407,9 +407,20 @@ class Session:
         self._record.parts.pop(key, None)
         if whole:
             self._spent.add(key)
-        for part in parts:
-            self.recorder.part(part, effect, whole, None)
+        self.recorder.parts(parts, effect, None)
         self.recorder.after(lambda: self.send(Kept(key, number)))
+
+    def save_seen(self, parts: Sequence[Part]) -> None:
+        """Add to the record these parts of a stream, which the script has read and its last gateway had deferred."""
+        key, first = parts[0].key, parts[0].number
+        saved = self._record.parts.get(key, [])
+        if any(ours != theirs for ours, theirs in zip(saved[first:], parts, strict=False)):  # They are another try's.
+            self.discard(key)
+            saved = []
+        if first <= len(saved) and (new := parts[len(saved) - first :]):
+            self._record.parts[key] = [*saved, *new]
+            self.recorder.parts(new, False, None)
+        self.recorder.after(lambda: self.send(Kept(key, parts[-1].number)))
 
     # Messages.
 
@@ -424,6 +435,7 @@ class Session:
         if call := self._calls.get(key):
             self.proposals.reached(call)
             call.reading, call.track, call.asked = need.reading, need.track, need if need.effect else None
+            call.may_write_unseen = need.may_write_unseen
             call.need(need.call, _sendable(need.request), need.effect)
             self.proposals.launch_soon()
         elif key in self._foreseen:
@@ -500,7 +512,7 @@ class Session:
         self._calls[need.key] = call = Occurrence(self, need.key, need.call, None)
         call.sent, call.own, call.reading = need.sent, need.own, need.reading
         call.will_request, call.url, call.track = need.will_request, need.url, need.track
-        call.asked = need if need.effect else None
+        call.asked, call.may_write_unseen = need if need.effect else None, need.may_write_unseen
         call.need(need.call, _sendable(need.request), need.effect)
 
     def _replay(self, key: str) -> bool:
@@ -571,8 +583,7 @@ class Session:
         """A gateway that was only paused or cut off may have the rest after all."""
         parts = [part._replace(key=key) for part in await self.await_stream(key)] if self.await_stream else []
         if parts[: len(start)] == start:
-            for part in parts[len(start) :]:
-                self.recorder.part(part, False, True, None)
+            self.recorder.parts(parts[len(start) :], False, None)
         else:
             parts = [*start, Part(key, len(start), b"", True, None, failure)]
         for part in parts:
@@ -620,7 +631,7 @@ class Session:
                 self._drop(call)
             if part.last:
                 self._spent.add(part.key)
-            self.recorder.part(part, False, part.last, lambda: self.send(Kept(part.key, part.number)))
+            self.recorder.parts([part], False, lambda: self.send(Kept(part.key, part.number)))
 
     def _on_go_ahead(self, word: GoAhead) -> None:
         if word.key.startswith(_STILL_HERE):

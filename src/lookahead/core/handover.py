@@ -80,6 +80,7 @@ class Rejoined(NamedTuple):
     restoring: tuple[str, ...]  # The rest comes in a `Restore`.
     left: tuple[str, ...]  # The script has hung up.
     answered: tuple[str, ...] = ()  # Apart from those, its latest side effects. A store that has gone back lacks some.
+    unsaved: tuple[tuple[Part, ...], ...] = ()  # What it has read of each stream, and the record may lack.
 
 
 @record

@@ -97,7 +97,6 @@ class Came(NamedTuple):
     number: int
     part: Part
     waits: bool = False  # It is a large guess, which is read no further until `READ_ON` or `NEEDED`.
-    may_wait: float = 0.0  # The seconds by which its save may be put off, to share a commit: see `runner.leeway`.
 
 
 @record

@@ -531,3 +531,11 @@ _TAKERS: dict[type, Callable[[Past, Any], object]] = {
     trail.Content: lambda past, entry: past.contents.setdefault(entry.digest, entry),
     trail.Elsewhere: lambda past, entry: past.elsewhere.append(entry),
 }
+
+
+def is_act(entry: bytes) -> bool:
+    """Tell whether a resume may take this entry for a consequence of an answer. The rest are the runtime's own."""
+    kind = trail.kind_of(entry)
+    if kind is trail.Files:  # After a note of `WAKES`, appends to an open file have none.
+        return any(note[0] in CHANGES or note[0] == notes.WAKES for note in trail.decode(entry).notes)
+    return kind in (Step, trail.Strayed)

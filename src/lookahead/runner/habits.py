@@ -12,13 +12,12 @@ from dataclasses import dataclass
 
 from lookahead.core.messages import Call, Output, Part, Request, Trail
 from lookahead.dialects.streaming import asks_for_stream, place_of
-from lookahead.record import notes, past, trail
+from lookahead.record.past import is_act
 from lookahead.transport.framing import header
 
 _WATCHED_SECONDS = 0.25  # A stream that ends sooner than this after its first words shows nothing of its reader.
 _WATCHED_PARTS = 2  # The first event may only name the speaker.
 _MOST_PLACES = 64
-_FILE_ACTS = *past.CHANGES, notes.WAKES  # After the last of these, appends to an open file have no note.
 
 
 @dataclass(slots=True)
@@ -61,7 +60,7 @@ class Habits:
     def note_written(self, message: Output | Trail) -> None:
         """Take what the script has printed or recorded. Any answer that it is reading may have caused an act."""
         places = {reading.place for reading in self._readings.values()} - self.unsafe
-        if places and (isinstance(message, Output) or any(map(_is_act, message.entries))):
+        if places and (isinstance(message, Output) or any(map(is_act, message.entries))):
             self._disprove(places)
 
     def note_acted_on(self, key: str) -> None:
@@ -75,14 +74,6 @@ class Habits:
 
     def forget(self, key: str) -> None:
         self._readings.pop(key, None)
-
-
-def _is_act(entry: bytes) -> bool:
-    """Tell whether a resume may take this entry for a consequence of an answer. The rest are the runtime's own."""
-    kind = trail.kind_of(entry)
-    if kind is trail.Files:
-        return any(note[0] in _FILE_ACTS for note in trail.decode(entry).notes)
-    return kind in (trail.Step, trail.Strayed)
 
 
 def _is_page(headers: tuple[tuple[str, str], ...]) -> bool:

@@ -29,7 +29,6 @@ log = logging.getLogger(__name__)
 _CATCH_UP_SECONDS = 0.1
 CONNECT_SECONDS = 2.5  # A firewall may drop a runner's packets in silence. After this, the gateway sends the request.
 _PROMPT_PARTS = 3  # The head, an event that only names the speaker, and the first word.
-_SAVE_WAIT_SECONDS = 0.1  # Given so long, a gateway saves a part along with rows that nobody waits for.
 
 
 class Try:
@@ -42,7 +41,6 @@ class Try:
         self.is_shown = False  # The script has been given the start of the answer.
         self.overdue_part = 0  # The latest for which the script has said `Overdue`.
         self.held_seconds = 0.0  # By how much its latest batch may be later than usual.
-        self._may_wait = 0.0  # Of those seconds, the ones that are left to the gateway.
         self._leeway, self._script = leeway, script
         self._granter, self._upstream, self._is_paced = line, line.upstream, request.is_paced
         self._listener: Line | None = None  # Where its parts go,
@@ -146,7 +144,7 @@ class Try:
         # After its first, a guess has a part only when it has grown large, and the gateway rations those.
         waits = self._is_early and self.is_wanted and part.number > 0 and not part.last
         if self._listener:
-            self._listener.send(Came(self._number, part, waits, 0.0 if part.last else self._may_wait))
+            self._listener.send(Came(self._number, part, waits))
         if waits:
             if self._watchdog:
                 self._watchdog.suspend()
@@ -159,9 +157,8 @@ class Try:
     def _batch_seconds(self, age: float) -> float:
         """A script may time the start of an answer, so only later parts are held for longer."""
         leeway = self._leeway.seconds(time.monotonic()) if len(self.parts) >= _PROMPT_PARTS else 0.0
-        self._may_wait = _SAVE_WAIT_SECONDS if leeway >= 2 * _SAVE_WAIT_SECONDS else 0.0
-        seconds = http1.batch_seconds(age, leeway - self._may_wait)
-        self.held_seconds = seconds - http1.batch_seconds(age) + self._may_wait
+        seconds = http1.batch_seconds(age, leeway)
+        self.held_seconds = seconds - http1.batch_seconds(age)
         return seconds
 
     def _progressed(self) -> None:

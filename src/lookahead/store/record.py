@@ -13,6 +13,7 @@ from lookahead.store.base import Kind, Row
 
 _PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
 _WORTH_DEFLATING = range(1 << 10, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
+_JOINED_BYTES = 96 << 10  # Of the data in a row of several parts, which is then still worth deflating.
 RUNNER_LOST = "its runner was lost or cut off"  # An `error` of a span.
 
 
@@ -118,8 +119,35 @@ def whole_outcomes(rows: Iterable[Row]) -> set[str]:
 
 def part_row(part: Part, effect: bool, mark: Mark | None = None, span: Span | None = None) -> Row:
     """A call's last part may keep its `span`, so that a result is never saved without one."""
-    body = (mark and tuple(mark), *part[2:], *([{"span": tuple(span[1:])}] if span else ()))
-    return Row(Kind.OUTCOME if effect else Kind.RESULT, part.key, part.number, _encode(body))
+    return _row_of([part], Kind.OUTCOME if effect else Kind.RESULT, mark, span)
+
+
+def result_rows(parts: Sequence[Part], mark: Mark | None = None, span: Span | None = None) -> list[Row]:
+    """Join consecutive parts of a read into few rows. The first keeps the `mark`, and the last the `span`.
+
+    A row has the number of its last part. So two gateways may group one answer differently: a row that the store
+    drops as a repeat holds nothing that earlier rows lack.
+    """
+    groups: list[list[Part]] = []
+    size = 0
+    for part in parts:
+        if not groups or (size and size + len(part.data) > _JOINED_BYTES):
+            groups.append([])
+            size = 0
+        groups[-1].append(part)
+        size += len(part.data)
+    return [
+        _row_of(group, Kind.RESULT, mark if group is groups[0] else None, span if group is groups[-1] else None)
+        for group in groups
+    ]
+
+
+def _row_of(parts: Sequence[Part], kind: Kind, mark: Mark | None, span: Span | None) -> Row:
+    *before, part = parts
+    more: dict[str, object] = {"span": tuple(span[1:])} if span else {}
+    if before:
+        more["before"] = [earlier[2:] for earlier in before]
+    return Row(kind, part.key, part.number, _encode((mark and tuple(mark), *part[2:], *([more] if more else ()))))
 
 
 def trail_row(trail: Trail) -> Row:
@@ -157,7 +185,7 @@ class Record:
         for row in by_kind[Kind.TRAIL]:
             self.trail += _decode(row.data)[max(0, len(self.trail) - row.number) :]
         for row in by_kind[Kind.RESULT] + by_kind[Kind.OUTCOME]:
-            self._add_part(row)
+            self._add_parts(row)
         unsent = {(row.key, row.number) for row in by_kind[Kind.UNSENT]}
         self.intents = {row.key: row.number for row in by_kind[Kind.INTENT] if (row.key, row.number) not in unsent}
         for row in by_kind[Kind.OUTPUT]:
@@ -173,17 +201,23 @@ class Record:
         self.loose = [Loose(row.number, int(row.key)) for row in by_kind[Kind.LOOSE]]
         self.gone = {row.number for row in by_kind[Kind.GONE]}
 
-    def _add_part(self, row: Row) -> None:
+    def _add_parts(self, row: Row) -> None:
         parts = self.parts.get(row.key, [])
-        if row.number != len(parts) or (parts and parts[-1].last):
+        if row.number < len(parts) or (parts and parts[-1].last):
             return
         mark, *fields = _decode(row.data)
-        if type(fields[-1]) is dict:
-            self._kept_spans.append(fit(Span, (row.key, *fields.pop()["span"])))
-        parts.append(fit(Part, (row.key, row.number, *fields)))
+        more = fields.pop() if type(fields[-1]) is dict else {}
+        joined = [*more.get("before", ()), fields]
+        if (first := row.number + 1 - len(joined)) > len(parts):
+            return
+        if "span" in more:
+            self._kept_spans.append(fit(Span, (row.key, *more["span"])))
+        for number in range(len(parts), row.number + 1):
+            parts.append(fit(Part, (row.key, number, *joined[number - first])))
         self.parts[row.key] = parts
-        if mark:
-            self.marks[row.key] = fit(Mark, mark)
+        if mark:  # Two gateways may each have saved the start.
+            mark = fit(Mark, mark)
+            self.marks[row.key] = min(self.marks.get(row.key, mark), mark, key=lambda it: (*it[:2], it.logged or 0))
 
     def whole(self, key: str) -> list[Part] | None:
         """A call's parts, if all of them are saved."""

@@ -241,6 +241,8 @@ class Attempt:
         adopting.set_result(answer)
         begun, self._begun = self._begun, ()
         if isinstance(answer, Rejoined):
+            for parts in answer.unsaved:
+                self.session.save_seen(parts)
             for key in answer.answered:
                 if key not in begun:  # A restore has lost it. With an intent and no outcome, a later resume parks.
                     self.session.recorder.intent(key, lambda: None)
