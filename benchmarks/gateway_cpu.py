@@ -32,6 +32,7 @@ from lookahead.core.config import Quota
 
 SLOTS_A_RUN = 6
 EARLIER_RUNS = 3
+OF_THE_STORE = "primary", "transactions", "log_bytes"
 
 
 class Measured(Exception):
@@ -48,6 +49,12 @@ async def keep_running(crowd, runs, share, delay):
         start = max(0.0, start - run.seconds)
 
 
+async def totals(meter, crowd):
+    """Return the totals so far, less what the store has spent on the rows that stand for other gateways."""
+    used = await asyncio.to_thread(meter.read) + crowd.counts
+    return used - Counter({name: used[f"mirror_{name}"] for name in OF_THE_STORE})
+
+
 async def measure(options, cluster, runs):
     """Return what was used and done in the seconds that are timed."""
     meter = await asyncio.to_thread(rig.Meter, cluster)
@@ -59,18 +66,18 @@ async def measure(options, cluster, runs):
             await crowd.join(options.runners)
             for _ in range(0 if options.first_runs else EARLIER_RUNS):
                 await asyncio.gather(*(crowd.run(run.program, player.ending_of(run.events)) for run in runs))
-            quiet = await asyncio.to_thread(meter.read)
+            quiet = await totals(meter, crowd)
             await asyncio.sleep(options.warm_up / 3)
-            idle = await asyncio.to_thread(meter.read) - quiet
+            idle = await totals(meter, crowd) - quiet
             for share in (seat / options.live for seat in range(options.live)):
                 tasks.create_task(keep_running(crowd, runs, share, share * options.warm_up / 3))
             await asyncio.sleep(options.warm_up)
-            before = await asyncio.to_thread(meter.read) + crowd.counts
+            before = await totals(meter, crowd)
             while crowd.counts["calls"] == before["calls"]:
                 await asyncio.sleep(options.seconds)
-            used = await asyncio.to_thread(meter.read) + crowd.counts - before
+            used = await totals(meter, crowd) - before
             used["wrong"] = crowd.counts["wrong"]
-            for name in "gateway", "primary":
+            for name in "gateway", *OF_THE_STORE:
                 used[f"idle_{name}"] = idle[name] / idle["seconds"] * used["seconds"]
             raise Measured
     except* Measured:
@@ -96,8 +103,8 @@ def report(used, runs):
     print(f"{3600 / each['seconds']:,.0f} scripts an hour, on {used['gateway'] / used['seconds']:.2f} of a core. Each:")
     for name in "gateway", "primary":
         print(f"  {each[name]:8.3f} s of the {name}'s CPU, of which it takes {each[f'idle_{name}']:.3f} with no runs")
-    print(f"  {(used['transactions'] - used['mirrorings']) / scripts:8.0f} transactions that write")
-    print(f"  {each['log_bytes'] / 1e3:8.0f} KB of log")
+    print(f"  {each['transactions']:8.0f} transactions that write, of which {each['idle_transactions']:.0f} likewise")
+    print(f"  {each['log_bytes'] / 1e3:8.0f} KB of log, of which {each['idle_log_bytes'] / 1e3:.0f} likewise")
     print(f"  {each['parts']:8.0f} parts of answers")
     print(f"  {each['sent_by_runners']:8.0f} requests that its runner sends")
     print(f"  {each['trail_waits']:8.0f} waits for its trail to be saved")

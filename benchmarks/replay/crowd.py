@@ -8,6 +8,7 @@ import threading
 from collections import Counter
 from contextlib import suppress
 
+import psutil
 import psycopg
 
 from lookahead.client.gateways import Gateways
@@ -27,6 +28,7 @@ _TIME_LIMIT = 1000
 _BUSY_LINKS = 5  # About so many of a runner's links have a run.
 _MIRROR_SECONDS = 0.4
 _MIRROR = """
+    EXPLAIN (ANALYZE, WAL, TIMING OFF, FORMAT JSON)
     INSERT INTO lookahead.gateways
     SELECT 'mirror' || n || '/' || split_part(boot, '/', 2), state, beat, 0,
         jsonb_build_object('slots:model', least((held ->> 'slots:model')::int, %(slots)s)), report
@@ -76,11 +78,13 @@ class Crowd:
         """Keep rows for the other gateways that repeat the real one's demand. They cost it CPU, and never compete."""
         values = {"slots": slots, "others": self._gateways - 1, "real": GATEWAY}
         async with await psycopg.AsyncConnection.connect(conninfo, autocommit=True) as store:
+            backend = psutil.Process(store.info.backend_pid)
             await store.execute("SET synchronous_commit = off")
             while True:
                 with suppress(psycopg.errors.DeadlockDetected):
-                    await store.execute(_MIRROR, values)
-                    self.counts["mirrorings"] += 1
+                    [[report]] = await (await store.execute(_MIRROR, values)).fetchone()
+                    self.counts.update(mirror_transactions=1, mirror_log_bytes=report["Plan"]["WAL Bytes"])
+                    self.counts["mirror_primary"] = sum(backend.cpu_times()[:2])
                 await asyncio.sleep(_MIRROR_SECONDS)
 
     async def _join(self, number):
