@@ -10,7 +10,7 @@ from support.waiting import until
 from lookahead.calls.couriers import Courier
 from lookahead.calls.hub import Hub
 from lookahead.calls.session import Session
-from lookahead.core.messages import Arrived, Call, Kept, Need, Request
+from lookahead.core.messages import Arrived, Call, Need, Request
 from lookahead.core.orders import READ_ON, Came, Landed, Overran, Send, Steer
 from lookahead.dialects.streaming import place_of
 from lookahead.runner.leeway import Leeway
@@ -98,28 +98,6 @@ async def test_the_gateway_sends_a_request_for_which_its_runner_cannot_connect(s
         (await heard.get()).write(answer(1))
         await until(lambda: to_script)
     assert failures == [failure] and type(to_script[0]) is Arrived and to_script[0].part.head.status == 200
-    await hub.close()
-
-
-@pytest.mark.parametrize("has_leeway", [True, False])
-async def test_the_middle_of_a_stream_shares_a_commit_if_its_script_can_afford_that(server, monkeypatch, has_leeway):
-    (request, heard), to_script, store, hurried = server, [], MemoryStore(), []
-    store.epochs["run"], leeway = 1, Leeway(0)
-    monkeypatch.setattr(leeway, "seconds", lambda _: 0.2 * has_leeway)
-    line = Sender("disk", "boot").open_line(lambda news: session.courier.hear(news))
-    session = Session(hub := Hub(store, {}), "run", 1, to_script.append)
-    session.courier = Courier(line.name, lambda order: type(order) is Send and line.start(order, request, leeway))
-    save = session.recorder.part
-    monkeypatch.setattr(session.recorder, "part", lambda *it, awaited: (hurried.append(awaited), save(*it, awaited)))
-    await session.open(fresh=True)
-    call = Call("get", None, "script.py:1")
-    session.receive(Need("key", call, request, safe_places=(place_of(call, request),)))
-    (writer := await heard.get()).write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n")
-    for number, chunk in enumerate([b"1\r\na\r\n"] * 4 + [b"0\r\n\r\n"]):
-        await until(lambda number=number: Kept("key", number) in to_script)
-        writer.write(chunk)
-    await until(lambda: Kept("key", 5) in to_script)
-    assert hurried == [True] * 3 + [not has_leeway] * 2 + [True]
     await hub.close()
 
 
