@@ -50,7 +50,7 @@ class Model(BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
             for word in (f"{prompt}{take}.{number}" for number in range(3)):
                 self.wfile.write(f"{len(word) + 1:x}\r\n{word}\n\r\n".encode())
-                wait_until(lambda word=word: word in str(server.place.seen()))
+                wait_until(lambda word=word: server.is_closed or word in str(server.place.seen()))
                 if word == "used1.1":
                     server.goes_on.wait()
             time.sleep(0.5)  # A stream that ends at once shows nothing of its reader.
@@ -64,8 +64,10 @@ class Model(BaseHTTPRequestHandler):
 def model(clustered):
     with ThreadingHTTPServer(("127.0.0.1", 0), Model) as server:
         server.heard, server.goes_on, server.place = [], threading.Event(), clustered
+        server.is_closed = False
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield server
+        server.is_closed = True  # Or its threads would fail in the middle of a later test.
         server.goes_on.set()
         server.shutdown()
 
