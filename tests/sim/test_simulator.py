@@ -82,6 +82,18 @@ def test_openai_sdk_whole_and_streamed(sim):
     assert chunks[-1].usage == whole.usage and whole.usage.completion_tokens == 12
 
 
+def test_responses_are_stored_followed_up_and_deleted(sim):
+    responses = openai.OpenAI(base_url=f"{sim.url}/v1", api_key="responses", max_retries=0).responses
+    first = responses.create(model="sim", instructions="Reply as: <words 3>", input="Begin.")
+    *events, last = responses.create(model="sim", input="Go on.", previous_response_id=first.id, stream=True)
+    assert "".join(event.delta for event in events[1:]) == last.response.output_text
+    assert sim.log("responses")[1]["args"]["prompt"] == f"Begin.\n{first.output_text}\nGo on."
+    responses.delete(first.id)
+    for gone in first, responses.create(model="sim", input="Forget this.", store=False):
+        with pytest.raises(openai.NotFoundError):
+            responses.create(model="sim", input="Go on.", previous_response_id=gone.id)
+
+
 def test_anthropic_sdk_whole_and_streamed(sim):
     client = anthropic.Anthropic(base_url=sim.url, api_key="anthropic-sdk")
     asked = {"model": "m", "max_tokens": 99, "system": "Reply as: <words 9>"}

@@ -5,9 +5,10 @@ from __future__ import annotations
 import json
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
 from typing import Any
 from urllib.error import HTTPError
-from urllib.parse import urlencode
+from urllib.parse import urlencode, urlsplit
 from urllib.request import ProxyHandler, Request, build_opener
 
 from lookahead.core.errors import UsageError
@@ -34,6 +35,14 @@ class SimClient:
         """The variables that point the workloads' tools and the official SDKs at this simulator, as `run`."""
         urls = {"AGENT_URL": self.url, "OPENAI_BASE_URL": f"{self.url}/v1", "ANTHROPIC_BASE_URL": self.url}
         return urls | dict.fromkeys(("AGENT_RUN", "OPENAI_API_KEY", "ANTHROPIC_API_KEY"), run)
+
+    def hook_url(self, run: str) -> str:
+        """Return the URL of a webhook that is logged as a `notify` of this run. It has its own port, and no key."""
+        return f"http://{urlsplit(self.url).hostname}:{self._hook_port}/hooks/{run.encode().hex()}"
+
+    @cached_property
+    def _hook_port(self) -> int:
+        return int(self.stats()["hook_port"])
 
     def log(self, run: str | None = None, *, forget: bool = False) -> list[Entry]:
         """The calls of one run or of all, in order of arrival. `forget` also frees the memory that they hold."""

@@ -1,7 +1,8 @@
-"""A model's answer as OpenAI's chat API and Anthropic's messages API put it on the wire."""
+"""A model's answer as OpenAI's chat and Responses APIs and Anthropic's messages API put it on the wire."""
 
 from __future__ import annotations
 
+import os
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
@@ -49,6 +50,10 @@ def _data(value: Json) -> bytes:
     return b"data: %b\n\n" % msgspec.json.encode(value)
 
 
+def _event(kind: str, **fields: Any) -> bytes:
+    return b"event: %b\n%b" % (kind.encode(), _data({"type": kind, **fields}))
+
+
 class OpenAI:
     def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json:
         thought = {"reasoning_content": _THOUGHT * usage.thought} if usage.thought else {}
@@ -91,6 +96,44 @@ class OpenAI:
         }
 
 
+class Responses(OpenAI):
+    """One answer of the Responses API. Its request is read as a chat, which the answer that it follows begins."""
+
+    def __init__(self, stored: dict[str, list[Json]]) -> None:
+        """`stored` has the conversation that each stored answer ends, by its id."""
+        self._stored, self._id = stored, f"resp_{os.urandom(16).hex()}"
+        self._turns: list[Json] = []
+
+    def as_chat(self, asked: Json) -> Json:
+        given, parent = asked["input"], asked.get("previous_response_id")
+        self._turns = [*self._stored[parent]] if parent else []
+        self._turns += [{"content": given}] if isinstance(given, str) else given
+        return asked | {"system": asked.get("instructions"), "messages": self._turns}
+
+    def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json:
+        if asked.get("store", True):
+            self._stored[self._id] = [*self._turns, {"content": texts[0]}]
+        content = [{"type": "output_text", "text": texts[0], "annotations": []}]
+        message = {"type": "message", "id": "msg_sim", "role": "assistant", "status": "completed", "content": content}
+        tokens = {"input_tokens": usage.prompt, "output_tokens": usage.completion}
+        return {
+            "id": self._id,
+            "object": "response",
+            "created_at": 0,
+            "model": asked.get("model", "sim"),
+            "status": "completed",
+            "output": [message],
+            "usage": tokens | {"total_tokens": usage.prompt + usage.completion},
+        }
+
+    def stream(self, asked: Json, texts: list[str], usage: Usage, chunks: int) -> list[bytes]:
+        whole, place = self.whole(asked, texts, usage), {"item_id": "msg_sim", "output_index": 0, "content_index": 0}
+        batches = [_event("response.output_text.delta", delta=piece, **place) for piece in pieces(texts[0], chunks)]
+        batches[0] = _event("response.created", response=whole | {"status": "in_progress", "output": []}) + batches[0]
+        batches[-1] += _event("response.completed", response=whole)
+        return batches
+
+
 class Anthropic:
     def whole(self, asked: Json, texts: list[str], usage: Usage) -> Json:
         return {
@@ -110,23 +153,20 @@ class Anthropic:
         }
 
     def stream(self, asked: Json, texts: list[str], usage: Usage, chunks: int) -> list[bytes]:
-        def event(kind: str, **fields: Any) -> bytes:
-            return b"event: %b\n%b" % (kind.encode(), _data({"type": kind, **fields}))
-
         batches = [
-            event("content_block_delta", index=0, delta={"type": "text_delta", "text": piece})
+            _event("content_block_delta", index=0, delta={"type": "text_delta", "text": piece})
             for piece in pieces(texts[0], chunks)
         ]
         batches[0] = (
-            event("message_start", message=self.whole(asked, [], usage._replace(completion=0)))
-            + event("content_block_start", index=0, content_block={"type": "text", "text": ""})
+            _event("message_start", message=self.whole(asked, [], usage._replace(completion=0)))
+            + _event("content_block_start", index=0, content_block={"type": "text", "text": ""})
             + batches[0]
         )
         stop = {"stop_reason": "end_turn", "stop_sequence": None}
         batches[-1] += (
-            event("content_block_stop", index=0)
-            + event("message_delta", delta=stop, usage={"output_tokens": usage.completion})
-            + event("message_stop")
+            _event("content_block_stop", index=0)
+            + _event("message_delta", delta=stop, usage={"output_tokens": usage.completion})
+            + _event("message_stop")
         )
         return batches
 

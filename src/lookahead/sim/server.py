@@ -22,7 +22,7 @@ from aiohttp.typedefs import Handler
 
 from lookahead.core import garbage
 from lookahead.sim.call import Call
-from lookahead.sim.dialects import Anthropic, Dialect, Json, OpenAI, Usage, texts_of
+from lookahead.sim.dialects import Anthropic, Dialect, Json, OpenAI, Responses, Usage, texts_of
 from lookahead.sim.settings import LIMITS, Settings, Tool
 from lookahead.sim.state import FIRST_TOKEN, Entry, Script, State
 from lookahead.sim.text import expand, words
@@ -30,6 +30,7 @@ from lookahead.sim.text import expand, words
 _REPLY_AS, _BACKGROUND = "Reply as: ", "Background: "
 _LOGGED_HEADERS = {"idempotency_key": "Idempotency-Key", "stamp": "X-Stamp"}
 _FAILED = "the simulator was told to fail this call"
+_NOT_STORED = "no response with this id is stored"
 
 
 def _encoded(value: object) -> list[bytes]:
@@ -37,6 +38,8 @@ def _encoded(value: object) -> list[bytes]:
 
 
 def _run_of(request: web.Request) -> str:
+    if "hook" in request.match_info:
+        return bytes.fromhex(request.match_info["hook"]).decode()
     return request.headers.get("x-api-key") or request.headers.get("Authorization", "").removeprefix("Bearer ")
 
 
@@ -79,6 +82,7 @@ class _Routes:
         self._settings, self._state = settings, State(settings)
         self._released = asyncio.Event()
         self.tls: Json | None = None  # The port, names and certificate of the same routes over TLS.
+        self.hook_port = 0  # The same routes again, for webhooks: at the model's own port they might change it.
 
     def _begin(self, request: web.Request, tool: Tool, args: Json) -> Entry:
         entry = self._state.begin(_run_of(request), tool, args)
@@ -96,7 +100,23 @@ class _Routes:
         return {"prompt": prompt, "reply": [*templates, "<words 40>"][0], "temperature": asked.get("temperature", 0)}
 
     async def model(self, dialect: Dialect, request: web.Request) -> web.StreamResponse:
-        asked, settings = await request.json(), self._settings
+        return await self._answer(dialect, request, await request.json())
+
+    async def respond(self, request: web.Request) -> web.StreamResponse:
+        asked, stored = await request.json(), self._state.accounts[_run_of(request)].stored
+        if (parent := asked.get("previous_response_id")) and parent not in stored:
+            return web.json_response(OpenAI().error(404, _NOT_STORED), status=404)
+        dialect = Responses(stored)
+        return await self._answer(dialect, request, dialect.as_chat(asked))
+
+    async def delete_response(self, request: web.Request) -> web.Response:
+        name, account = request.match_info["id"], self._state.accounts.get(_run_of(request))
+        if not (account and account.stored.pop(name, None)):
+            return web.json_response(OpenAI().error(404, _NOT_STORED), status=404)
+        return web.json_response({"id": name, "object": "response", "deleted": True})
+
+    async def _answer(self, dialect: Dialect, request: web.Request, asked: Json) -> web.StreamResponse:
+        settings = self._settings
         args = self._question(asked)
         random = settings.output == "random" or (settings.output == "auto" and args["temperature"])
         rng = Random() if random else self._state.seeded("ask", args)
@@ -134,7 +154,7 @@ class _Routes:
         return await call.answer(lambda: texts[0], batches, bool(asked.get("stream")))
 
     async def tool(self, request: web.Request) -> web.StreamResponse:
-        tool, args = cast(Tool, request.match_info["tool"]), dict(await request.json())
+        tool, args = cast(Tool, request.match_info.get("tool", "notify")), dict(await request.json())
         work = tool_work(tool, args, self._state.accounts[_run_of(request)].files, self._state.seeded(tool, args))
         entry = self._begin(request, tool, args)
         call = Call(self._state, request, entry, self._released)
@@ -156,6 +176,7 @@ class _Routes:
     async def stats(self, request: web.Request) -> web.Response:
         own: Json = {"cpu": time.process_time(), "time": time.time(), "scale": self._settings.scale}
         own |= {"tokens_per_second": self._settings.tokens_per_second, "tls": self.tls}
+        own |= {"hook_port": self.hook_port, "seed": self._settings.seed, "rules": self._settings.rules}
         return web.json_response(self._state.stats | own)
 
     async def script(self, request: web.Request) -> web.Response:
@@ -189,17 +210,22 @@ def serve(settings: Settings, listener: socket.socket) -> None:
     app.router.add_post("/v1/chat/completions", partial(routes.model, OpenAI()))
     app.router.add_post("/v1/messages", partial(routes.model, Anthropic()))
     app.router.add_post("/tools/{tool:search|read_file|write_file|sandbox|notify}", routes.tool)
+    app.router.add_post("/v1/responses", routes.respond)
+    app.router.add_delete("/v1/responses/{id}", routes.delete_response)
+    app.router.add_post("/hooks/{hook}", routes.tool)
     app.router.add_get("/log", routes.log)
     app.router.add_delete("/log", routes.log)
     app.router.add_get("/stats", routes.stats)
     app.router.add_post("/script", routes.script)
     app.router.add_post("/limits", routes.limits)
     app.router.add_post("/release", routes.release)
-    sites: list[tuple[socket.socket, ssl.SSLContext | None]] = [(listener, None)]
+    host = listener.getsockname()[0]
+    hooks = socket.create_server((host, 0))
+    routes.hook_port = hooks.getsockname()[1]
+    sites: list[tuple[socket.socket, ssl.SSLContext | None]] = [(listener, None), (hooks, None)]
     if settings.tls:
         from lookahead.sim.tls import self_signed
 
-        host = listener.getsockname()[0]
         names = list(dict.fromkeys([*settings.names, *["localhost"] * host.startswith("127."), socket.gethostname()]))
         secure, (context, certificate) = socket.create_server((host, settings.tls_port)), self_signed(names)
         routes.tls = {"port": secure.getsockname()[1], "names": names, "certificate": certificate}

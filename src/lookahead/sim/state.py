@@ -64,6 +64,7 @@ class Account:
 
     log: deque[Entry] = field(default_factory=deque)
     files: dict[str, str] = field(default_factory=dict)
+    stored: dict[str, list[dict[str, Any]]] = field(default_factory=dict)  # See `dialects.Responses`.
     arrivals: Counter[int] = field(default_factory=Counter)
     told_to_wait: dict[int, float] = field(default_factory=dict)  # Until when, for each call that was refused.
     cache: PrefixCache = field(default_factory=PrefixCache)
