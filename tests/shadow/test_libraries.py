@@ -48,6 +48,9 @@ def side_by_side(prompt):
     with ThreadPoolExecutor() as pool:
         return list(pool.map(ask, [prompt + " for", prompt + " against"]))
 
+def each(function, items):
+    return [function(item) for item in items]
+
 def events(prompt):
     yield (first := ask(prompt))
     yield ask(first)
@@ -217,3 +220,27 @@ linecache.cache["<cell-input-1>"] = len(cell), None, cell.splitlines(True), "<ce
 exec(compile(cell, "<cell-input-1>", "exec"))
 """
     check_waves(scripts, source, [4, 4])
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "pandas.DataFrame({'name': names}).apply(lambda row: restore(row['name']), axis=1).tolist()",
+        "pandas.Series(names).map(restore).tolist()",
+        "kit.each(restore, names)",
+        "pandas.DataFrame({'name': names}).groupby('name')['name'].apply(lambda group: restore(group.name)).tolist()",
+    ],
+)
+def test_a_librarys_loop_goes_on_from_an_item_that_follows_a_side_effect(scripts, loop):
+    source = """
+import pandas
+from wave_tools import ask_fixed as ask, post
+names = ["a", "b", "c", "d", "e"]
+def restore(name):
+    first = ask(name)
+    if name == "a":
+        post("/write", "log", first, "FILES")
+        first = ask(first + post("/read", "log", None, "FILES"))
+    return ask(first)
+"""
+    check(scripts, source + f"print({loop})", [1, 1, 1, 4, 4], snapshot_after=3)

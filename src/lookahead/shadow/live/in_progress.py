@@ -18,6 +18,7 @@ from lookahead.shadow.iteration import drain, iterate, takeovers
 from lookahead.shadow.live import tasks
 from lookahead.shadow.live.callees import Callee
 from lookahead.shadow.live.frames import Live
+from lookahead.shadow.live.items import CurrentItem
 from lookahead.shadow.models.wrappers import CACHE
 from lookahead.shadow.native import BUILT_IN
 from lookahead.shadow.source import COMPREHENSIONS, span
@@ -74,7 +75,7 @@ def _handed_to(frame: FrameType, node: ast.Call, has_receiver: bool) -> tuple[tu
 class InProgress:
     def __init__(self, node: Any, callee: Callee, live: Live, compile: Callable[[Any], Expression], site: Site) -> None:
         self._node, self._callee, self._live, self._site = node, callee, live, site
-        self._whole = compile(node)
+        self._whole, self._current_item = compile(node), CurrentItem(callee)
         self._function = compile(node.func) if isinstance(node, ast.Call) and _is_simple(node.func) else None
         self._handed = [compile(part) for part in _simple_arguments(node)]
         self._is_repeatable = not any(isinstance(n, ast.Call) for part in _arguments(node) for n in ast.walk(part))
@@ -139,10 +140,17 @@ class InProgress:
             S.stack.pop()
 
     def _again(self, f: Frame, whole: Expression | None = None) -> Any:
-        """If a library does not come to the call in progress again, the next pass goes on without its value."""
+        """Work out the expression again.
+
+        If a library does not come to the call in progress that way, the next pass skips the items that it has done.
+        If that fails too, passes go on without its value.
+        """
         attempt, callee = f"redo:{self._site.id}", self._callee
         is_checked = S.replaying and S.in_flight and callee.library and (callee.packaged or callee.finish)
         tasks.reset(callee.tokens)
+        if is_checked and attempt in S.facts.weights and callee.finish and callee.arguments and not callee.is_generator:
+            attempt = f"skip:{self._site.id}"
+            S.skipper = None if attempt in S.facts.weights else self._current_item.skipper()
         if is_checked and attempt in S.facts.weights:
             S.reached.append(S.in_flight or "")
             if not callee.finish:
@@ -155,7 +163,7 @@ class InProgress:
             if S.replaying and S.watching and S.redoing:
                 S.attempt, S.is_last = attempt, True
                 S.give_up_attempt()
-            S.replaying, S.redoing, S.group = False, "", []
+            S.replaying, S.redoing, S.group, S.skipper = False, "", [], None
 
     def _again_if_first(self, f: Frame, otherwise: Callable[[], Any]) -> Any:
         """At the script's first call, a generator that the expression itself made can usually just start over."""
