@@ -1,11 +1,13 @@
 """A lookup at a server on this machine never overtakes a change to a file that the server reads."""
 
 import os
+import socket
+import sqlite3
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -14,6 +16,7 @@ from support.waiting import wait_until
 
 from lookahead.core.identity import LOCAL_FILES, Ledger, url_resource
 from lookahead.core.messages import Request
+from lookahead.process import open_files
 from lookahead.script.ordering import named_files, readers
 from lookahead.script.ordering.exposure import Exposure
 
@@ -67,8 +70,6 @@ def test_a_lookup_sees_a_file_that_it_does_not_name(provider, tmp_path, write, r
 
 
 def test_a_lookup_sees_which_files_exist_and_what_sqlite_has_committed(provider, tmp_path):
-    import sqlite3
-
     def answer(request):
         with sqlite3.connect(tmp_path / "db") as database:
             rows = database.execute("select count(*) from t").fetchone()[0]
@@ -126,6 +127,44 @@ def sizes_seen(provider, path, write):
 @pytest.mark.parametrize("write", ["appended to", "kept open", "written again"])
 def test_lookups_overlap_past_a_file_that_nobody_reads(provider, tmp_path, write):
     assert sizes_seen(provider, tmp_path / "results", write) != list(range(1, 17))
+
+
+@pytest.mark.parametrize("reads_from", [5, 16])
+def test_lookups_overlap_past_commits_until_the_server_reads_them(provider, tmp_path, reads_from):
+    """One that comes in its turn waits until the next has come, for as long as the database is unread."""
+    if not readers.notes_reads(str(tmp_path)):
+        pytest.skip("this disk keeps no times of access")
+    path, seen = tmp_path / "db", set()
+
+    def commits():  # A row fills a page, so the size tells this without a read.
+        return path.stat().st_size // 4096 - 2
+
+    def answer(request):
+        number, before = number_of(request), commits()
+        seen.add((number, before))
+        time.sleep(0.02)  # So each change gets a time of its own.
+        if number >= reads_from:
+            with closing(sqlite3.connect(path, timeout=60)) as database:
+                return {"text": database.execute("select count(*) from t").fetchone()[0]}
+        if before == number + 1 and 4 <= number < 15 and reads_from == 16:
+            wait_until(lambda: (number + 1, number) in seen or (number + 1, before) in seen)
+        return {"text": before}
+
+    provider.answer = answer
+    outcome = provider.run(
+        f"""
+        import sqlite3
+        database = sqlite3.connect({str(path)!r}, timeout=60)
+        database.execute("create table t(x)")
+        for number in range(16):
+            database.execute("insert into t values (zeroblob(4200))"), database.commit()
+            print(text(post(f"/item/{{number}}")))
+        """,
+        LOOKUPS,
+    )
+    counts, in_order = list(map(int, outcome.stdout.split())), list(range(1, 17))
+    assert outcome.code == 0 and counts[reads_from:] == in_order[reads_from:], outcome.stderr
+    assert counts != in_order or reads_from < 16
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that a server has looked at a file's size")
@@ -232,6 +271,30 @@ def test_a_file_counts_for_a_server_whose_reads_would_leave_no_mark(setting, how
 
 def test_a_file_counts_for_a_server_that_cannot_be_found(setting):
     assert not Lookups().comes_to_overlap(setting, 0)
+
+
+def commits_come_to_overlap(path, port, server_reads=False):
+    """Commit before each of four lookups, and tell whether the last could be early."""
+    lookups = Lookups()
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("create table t(x)")
+        os.utime(path, (1, 2))
+        for _ in range(4):
+            lookups.exposure.changing(str(path), False)
+            open_files.hide_reads(str(path))
+            database.execute("insert into t values (1)"), database.commit()
+            lookups.ledger.write(("",))
+            is_held = lookups.is_held(port)
+            if server_reads:
+                subprocess.run(["cat", path], stdout=subprocess.DEVNULL, check=True)
+    return not is_held
+
+
+def test_a_commit_counts_only_if_a_server_reads_the_database_or_may_do_so_unseen(setting):
+    with server_of(setting, "plain") as port, socket.create_server(("127.0.0.1", 0)) as in_this_process:
+        assert commits_come_to_overlap(setting.with_name("unread"), port)
+        assert not commits_come_to_overlap(setting.with_name("read"), port, server_reads=True)
+        assert not commits_come_to_overlap(setting.with_name("shared"), in_this_process.getsockname()[1])
 
 
 def test_a_database_with_a_log_always_counts(setting):

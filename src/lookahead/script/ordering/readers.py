@@ -4,14 +4,13 @@ from __future__ import annotations
 
 import os
 import posix
-from _io import BufferedReader, FileIO
+from _io import FileIO
 from contextlib import suppress
 from stat import S_ISREG
 
-from lookahead.process import proc
+from lookahead.process import open_files
 from lookahead.script.ordering.disks import are_local
 
-_LISTENING = b"0A"
 _FORWARDERS = b"docker", b"rootless", b"conmon", b"pasta", b"passt", b"slirp", b"kubectl", b"socat"
 """How the names of programs begin that hold a port for a container, whose mounts we cannot tell."""
 
@@ -54,27 +53,6 @@ def _read(path: str) -> bytes:
         return file.readall()
 
 
-def _listeners(port: int) -> list[int]:
-    """Return the processes that listen on this TCP port, of those whose descriptors we may look at."""
-    sockets, found = set(), []
-    for kind in "tcp", "tcp6":
-        with suppress(OSError), BufferedReader(FileIO(f"/proc/net/{kind}")) as rows:
-            next(rows)
-            for row in map(bytes.split, rows):
-                if row[3] != _LISTENING:  # Listeners come first.
-                    break
-                if row[1].endswith(b":%04X" % port):
-                    sockets.add(f"socket:[{int(row[9])}]")
-    for pid in proc.pids() if sockets else ():
-        with suppress(OSError):
-            for fd in posix.listdir(f"/proc/{pid}/fd"):
-                with suppress(FileNotFoundError):
-                    if posix.readlink(f"/proc/{pid}/fd/{fd}") in sockets:
-                        found.append(pid)
-                        break
-    return found
-
-
 class Readers:
     """The servers on this machine that the script has asked, and whether a file would show that one has read it."""
 
@@ -98,5 +76,6 @@ class Readers:
 
     def _shows(self, port: int, path: str) -> bool:
         if (found := self._processes[port]) is None:
-            found = self._processes[port] = _listeners(port)
-        return bool(found) and all(_leaves_marks(pid, os.path.realpath(path)) for pid in found)
+            found = self._processes[port] = open_files.listeners(port)
+        path = os.path.realpath(path)
+        return bool(found) and all(_leaves_marks(pid, path) and not open_files.hides_reads(pid, path) for pid in found)

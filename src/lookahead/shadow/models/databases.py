@@ -14,6 +14,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from lookahead.process import open_files
 from lookahead.shadow import heap, memory, undo
 from lookahead.shadow.chance import sample
 from lookahead.shadow.heap import fresh, has_gaps, spoil, view
@@ -123,6 +124,7 @@ def _bare_cursor(connection: Any) -> Any:
 def keep_open_files(descriptors: Iterable[int]) -> None:
     """In the snapshot. The script goes on committing, and each later pass must start from the rows of this moment."""
     for fd in descriptors:
+        open_files.hide_reads_by(fd)  # Or a server would seem to have read it.
         with contextlib.suppress(OSError):
             if os.pread(fd, len(_MAGIC), 0) == _MAGIC and os.fstat(fd).st_size <= _LARGEST:
                 path = os.readlink(f"/proc/self/fd/{fd}")
@@ -132,6 +134,7 @@ def keep_open_files(descriptors: Iterable[int]) -> None:
 def _content(path: str) -> bytearray:
     """With the pages that its write-ahead log has committed."""
     with open(path, "rb") as file:
+        open_files.hide_reads_by(file.fileno())
         data, log = bytearray(file.read()), b""
     with contextlib.suppress(FileNotFoundError), open(f"{path}-wal", "rb") as file:
         log = file.read()
