@@ -10,20 +10,20 @@ from lookahead.agent.lanes.samples import _decoded
 from lookahead.core.messages import Part
 
 _TEXT = re.compile(rb'"(?:content|text|delta|response|completion|arguments)":\s*"((?:[^"\\]++|\\.)*+)"')
-_TOOL_CALL = re.compile(rb'"(?:call|toolu)_[\w-]{8,}"')
+_ID = re.compile(rb'"(?:call|toolu|resp)_[\w-]{8,}"')
 _MOST_BYTES = 1 << 15
 _SHORTEST, _PASSAGE = 10, 40
 
 
 def passages(answer: Sequence[Part]) -> set[bytes]:
-    """Return a few passages of a model's answer, and the ids of its tool calls, as a request's JSON would hold them."""
+    """Return a few passages of a model's answer, its id and those of its tool calls, as a request's JSON holds them."""
     data = (_decoded(tuple(answer)) or b"")[:_MOST_BYTES]
     try:
         text = json.loads(b'"%s"' % b"".join(_TEXT.findall(data))).strip()
     except ValueError:
         text = ""
     pieces = {text[:_PASSAGE], text[len(text) // 2 :][:_PASSAGE], text[-_PASSAGE:]}
-    return {*_TOOL_CALL.findall(data)} | {
+    return {*_ID.findall(data)} | {
         json.dumps(piece, ensure_ascii=is_ascii)[1:-1].encode(errors="replace")
         for piece in pieces
         if len(piece) >= _SHORTEST

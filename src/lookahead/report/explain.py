@@ -36,6 +36,8 @@ HEADINGS = {
     "budget": "Waits for the team's budget",
     "cache": "Early calls that missed the prompt cache",
     "quota": "Waits for quota",
+    "server": "Waits for a server that refused or failed calls",
+    "cores": "Waits for a core",
     "local": "Local work and sleeps, which run in order",
     "order": "Calls that had to keep their place",
     "unrecorded": "Late calls whose cause is not known",
@@ -50,7 +52,7 @@ _KINDS = {
     **dict.fromkeys((misses.TIED, misses.CARRIED, misses.NO_SAMPLE), "chain"),
     **dict.fromkeys((misses.VARIES, misses.LANES_WRONG, misses.NOT_FOR_LANES, misses.LANES_BEHIND), "stop"),
     **dict.fromkeys((misses.UNKNOWN, misses.UNFORESEEN), "unrecorded"),
-    **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER), "order"),
+    **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER, misses.FILES), "order"),
     **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH), "stop"),
     **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD, misses.NARROW, misses.QUICK), "limit"),
 }
@@ -71,6 +73,9 @@ _READING = re.compile(
 """The ends of paths to which a POST only asks. A "query" may be SQL that writes, and "/search/index" stores."""
 _READING_NAME = re.compile(r"(ask|get|fetch|read|search|look_?up|find|list|retrieve|embed|classify|llm)(_(?!or_)|$)")
 _FOR_THE_SHADOW = ".early"  # Ends the key of a read whose result the script never gets.
+_OWN_FAULTS = {f"HTTP {status}" for status in (400, 401, 403, 404, 410, 422, 500, 502)}
+"""Errors that seldom mean a limit."""
+_SURE = 0.99
 _SLOW_SECONDS = 0.05
 _LEAST_QUEUED_SECONDS = 1.0
 _NOTABLE_SHARE = 0.1  # Of the run's time.
@@ -110,7 +115,9 @@ def findings(
     if not resumed:  # The pause between two attempts would pass for work.
         cpu = notes.get("script_cpu")
         work = None if cpu is None else cpu + notes.get("adopted", 0.0)  # The script may wait for a fork's work.
-        found += [*_local_work(spans, work), *_unseen(spans, *times, work)]
+        stalled = notes.get("core_wait", 0.0)
+        found += [*_local_work(spans, work, stalled), *_unseen(spans, *times, work and work + stalled)]
+        found += _core_wait(stalled, times[1] - times[0] - queued)
     if settings and settings.sequential:
         seconds, waited = _waits(missed)
         found.append(Finding("stop", "", seconds, f"it ran with --sequential; {waited}", "Leave that out."))
@@ -185,6 +192,12 @@ def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None
         )
         remedy = "If it made calls there, make them over HTTP from the script's own process."
         yield Finding("unseen", "", seconds, what, remedy)
+
+
+def _core_wait(seconds: float, whole: float) -> Iterator[Finding]:
+    if seconds >= max(1.0, _NOTABLE_SHARE * whole):
+        what = f"for {seconds:.1f} s the script was ready to run, but its machine's cores were all in use"
+        yield Finding("cores", "", seconds, what, "Add cores or runners, or run less beside it.")
 
 
 def _crowded_out(spans: Sequence[Span]) -> set[str]:
@@ -264,8 +277,8 @@ def _held_by_gateway(
         remedy = "To trade more wasted calls for time, raise --max-waste."
         yield Finding("limit", miss.line, seconds, f"{what}; guesses had reached the limit on waste", remedy)
     elif 2 * len(reported) > calls or _was_filled(quota, spans, settings):
-        limit, remedy = _limit(quota, spans, settings)
-        yield Finding("quota", miss.line, seconds, f"{what}, but that had to wait for {limit}", remedy)
+        kind, limit, remedy = _limit(quota, spans, settings)
+        yield Finding(kind, miss.line, seconds, f"{what}, but that had to wait for {limit}", remedy)
     elif quota in notes.get("allowance_limited", ()):
         why = "the allowance was used up: a run may have only so many unconfirmed calls and tokens out at once"
         remedy = "The allowance grows with each hit, and starts wide once the same code has run to its end."
@@ -294,7 +307,7 @@ def _idle_settings(spans: Sequence[Span], settings: Settings) -> Iterator[Findin
     tools = {span.tool for span in spans}
     marks = set(map(_name_of, settings.routes))
     slow = {span.tool for span in spans if span.effect and blocked(span) >= _SLOW_SECONDS}
-    any_unmarked = any(map(_ROUTE.fullmatch, slow - marks))
+    any_unmarked = any(_ROUTE.fullmatch(tool) and not _WRITING.search(tool.lower()) for tool in slow - marks)
     for route in settings.routes if any_unmarked else ():
         if _name_of(route) not in tools:
             what = f"no request outside a tool matched the mark {shlex.quote(route)}"
@@ -344,8 +357,11 @@ def _is_named_as_read(tool: str) -> bool:
     return bool(_READING_NAME.match(name)) and not (_WRITING.search(name) or "_and_" in name)
 
 
-def _local_work(spans: Sequence[Span], cpu: float | None) -> Iterator[Finding]:
-    """The time in which the script waited for no call, charged to the call that it made next."""
+def _local_work(spans: Sequence[Span], cpu: float | None, stalled: float) -> Iterator[Finding]:
+    """The time in which the script waited for no call, charged to the call that it made next.
+
+    None is reported if the `stalled` seconds, in which it waited for a core, can account for most of it.
+    """
     reached = sorted((span for span in spans if used(span)), key=reached_at)
     if not reached:
         return
@@ -357,7 +373,7 @@ def _local_work(spans: Sequence[Span], cpu: float | None) -> Iterator[Finding]:
         free = max(free, reached_at(span), span.ended + span.saving)
     remedy = "If a function there only computes from its arguments, @tool(pure=True) runs it early on another core."
     for (line, tool), group in gaps.items():
-        if (seconds := sum(group)) >= max(1.0, _NOTABLE_SHARE * (free - first)):
+        if (seconds := sum(group)) >= max(1.0, _NOTABLE_SHARE * (free - first), stalled * 1.5):
             what = f"{tool}: the script spent {seconds:.1f} s on its way to {plural(len(group), 'call')}"
             if cpu is not None and cpu < seconds / 2:
                 yield Finding("local", line, seconds, f"{what}, mostly asleep or waiting, and not computing")
@@ -378,6 +394,8 @@ def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
             f"lookahead had put their odds at {odds:.0%}"
         )
         remedy = "To spend less on guesses, lower --max-waste, or decide the branch above this call sooner."
+        if odds > _SURE:  # No branch was guessed, so a lower limit on waste would not have stopped them.
+            remedy = "A wait, a write or news had made them stale, or the script built other requests than the shadow."
         yield Finding("wrong" if whole else "cut", group[0].line, seconds, what, remedy if whole else "")
     for group in _grouped(span for span in spans if span.fate == "failed" and span.error == RUNNER_LOST):
         what = f"{group[0].tool}: its runner was lost or cut off during {plural(len(group), 'call')}"
@@ -386,7 +404,16 @@ def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
         what = (
             f"{group[0].tool}: the server refused or dropped {plural(len(group), 'early call')}, unseen by the script"
         )
-        remedy = 'If the server has a limit, name it in the mark, as in quota="model", and run with --quota model=N.'
+        errors = {span.error for span in group} - {""}
+        what += f" ({', '.join(sorted(errors))})" * bool(errors)
+        if errors and errors <= _OWN_FAULTS:
+            remedy = ""
+        elif quota := group[0].quota:
+            remedy = f"If the server has a limit, run with that as --quota {quota}=N."
+        else:
+            remedy = (
+                'If the server has a limit, name it in the mark, as in quota="model", and run with --quota model=N.'
+            )
         yield Finding("failed", group[0].line, sum(map(length, group)), what, remedy)
 
 
@@ -404,11 +431,11 @@ def _quota(spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding
     held_up = (span for span in spans if span.waited >= _SLOW_SECONDS or span.fate == "preempted")
     for group in _grouped(held_up, lambda span: (span.line, span.quota)):
         seconds, preempted = sum(span.waited for span in group), sum(span.fate == "preempted" for span in group)
-        limit, remedy = _limit(group[0].quota, group if seconds else spans, settings)
+        kind, limit, remedy = _limit(group[0].quota, group if seconds else spans, settings)
         waited = f"{plural(len(group) - preempted, 'call')} waited {seconds:.1f} s for {limit}"
         gave_way = f"{plural(preempted, 'guess')} gave way to needed calls"
         what = ", and ".join([waited] * (len(group) > preempted) + [gave_way] * bool(preempted))
-        yield Finding("quota", group[0].line, seconds, f"{group[0].tool}: {what}", remedy)
+        yield Finding(kind, group[0].line, seconds, f"{group[0].tool}: {what}", remedy)
 
 
 def _budget(spans: Sequence[Span]) -> Iterator[Finding]:
@@ -421,9 +448,9 @@ def _budget(spans: Sequence[Span]) -> Iterator[Finding]:
 def _held_back(late: Sequence[Span], spans: Sequence[Span], settings: Settings | None) -> Iterator[Finding]:
     """Name the calls that the shadow had found, and that would have started early under a larger quota."""
     for group in _grouped(late, lambda span: (span.line, span.quota)):
-        (seconds, waited), (limit, remedy) = _waits(group), _limit(group[0].quota, spans, settings)
+        (seconds, waited), (kind, limit, remedy) = _waits(group), _limit(group[0].quota, spans, settings)
         what = f"{group[0].tool}: {waited} that could have started early, but had to wait for {limit}"
-        yield Finding("quota", group[0].line, seconds, what, remedy)
+        yield Finding(kind, group[0].line, seconds, what, remedy)
 
 
 def _queue(seconds: float, spans: Sequence[Span], settings: Settings | None) -> Finding:
@@ -436,13 +463,21 @@ def _queue(seconds: float, spans: Sequence[Span], settings: Settings | None) -> 
         remedy = "Raise the quota, add runners, or submit with a higher --priority."
         return Finding("queue", "", seconds, f"{what}, or their team's budget is spent", remedy)
     quota = max(held_up, key=lambda span: span.waited).quota
-    remedy = f"{_limit(quota, spans, settings)[1]} Or submit with a higher --priority."
+    remedy = f"{_limit(quota, spans, settings).remedy} Or submit with a higher --priority."
     return Finding("queue", "", seconds, f"{what}; once it ran, it found the quota {quota} full", remedy)
 
 
-def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) -> tuple[str, str]:
+class _Limit(NamedTuple):
+    kind: str
+    name: str
+    remedy: str
+
+
+def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) -> _Limit:
     """Name the limit of a quota that these calls waited for, or all of them if none waited, and say how to raise it."""
     name, waits = quota or "NAME", [span for span in spans if span.quota == quota and span.waited >= _SLOW_SECONDS]
+    if settings and base_of(name) not in map(base_of, [*settings.quotas, *settings.rates]):
+        return _Limit("server", "room at its server, where no quota is set: lookahead slows down after a refusal", "")
     is_rate = 2 * sum(span.rate_wait for span in waits) > sum(span.waited for span in waits)
     given = zip(settings.rates.get(name, ()) if settings else (), RATES, strict=False)
     rates = {kind: count for count, kind in given if count}
@@ -456,4 +491,4 @@ def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) 
         limits.append(f"the rate of {' or '.join(counts)} a minute")
         forms += [f"N{RATES[kind]}" for kind in rates]
     limit = " or ".join(limits) + (f" under the quota {quota}" if quota else "")
-    return limit, f"Raise --quota {name}={','.join(forms)}, if the server allows more."
+    return _Limit("quota", limit, f"Raise --quota {name}={','.join(forms)}, if the server allows more.")
