@@ -271,7 +271,11 @@ def _held_by_gateway(
     if calls <= 0 or seconds < _SLOW_SECONDS:
         return
     what = f"{there[0].tool}: {_waited(seconds, calls)} that the shadow had found"
-    if any(span.budget_wait >= _LEAST_QUEUED_SECONDS for span in there):
+    failed_early = {span.key for span in there if span.fate == "failed"}
+    if 2 * sum(span.fate == "needed" and bool(span.error) and span.key in failed_early for span in there) > calls:
+        why = "they failed early too, and the script is given an error only by a try at its own time"
+        yield Finding("server", miss.line, seconds, f"{what}; {why}")
+    elif any(span.budget_wait >= _LEAST_QUEUED_SECONDS for span in there):
         yield Finding("budget", miss.line, seconds, f"{what}; the team's budget had no room for guesses")
     elif quota in notes.get("waste_limited", ()):
         remedy = "To trade more wasted calls for time, raise --max-waste."
