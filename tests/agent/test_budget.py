@@ -22,7 +22,7 @@ def machine(monkeypatch):
     return state
 
 
-def budget_with(machine, early_results):
+def budget_with(machine, early_results, is_chain=False):
     """The budget of a script that has made one call, beside which so many sure guesses have ended."""
     guesses = Guesses(lambda plan: None)
     guesses.recipes["d"] = Request("GET", "http://127.0.0.1/", (), b"")
@@ -33,7 +33,7 @@ def budget_with(machine, early_results):
     machine.now += CALL_SECONDS
     for key in keys:
         guesses.arrived(key, [Part(key, 0, b"", True, Head(200, "OK", ()))], CALL_SECONDS)
-    return Budget(guesses, lambda: machine.demand)
+    return Budget(guesses, lambda: machine.demand, is_chain)
 
 
 def test_cores_are_free_until_processes_queue_for_them():
@@ -78,3 +78,27 @@ def test_a_chain_costs_next_to_nothing_and_its_end_is_seen_at_once(machine):
     assert budget.is_on_chain() and budget.cpu < 0.001 * machine.now and not budget.allows_work(0.1)
     budget.line = "script.py:9"
     assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
+
+
+def test_the_shadow_of_a_known_chain_stops_but_for_a_look_from_each_new_line(machine):
+    budget, passes = budget_with(machine, 0, is_chain=True), 0
+    while budget.rest() < 3600:
+        budget.passed(0.05, has_found=False)
+        passes += 1
+    assert passes == 4 and budget.is_on_chain() and not budget.allows_trial() and budget.was_chain()
+    budget.line = "script.py:9"
+    assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
+
+
+def test_a_known_chain_that_gains_after_all_is_no_chain(machine):
+    budget = budget_with(machine, 2, is_chain=True)
+    for _ in range(5):
+        budget.passed(0.05, has_found=False)
+    assert budget.rest() < CALL_SECONDS and budget.allows_trial() and budget.was_chain() is False
+
+
+def test_a_shadow_that_had_no_core_does_not_make_a_program_a_chain(machine):
+    budget = budget_with(machine, 0)
+    budget.passed(0.05, has_found=False)
+    machine.demand = 20
+    assert budget.is_outbid() and budget.was_chain() is None

@@ -20,10 +20,17 @@ MODEL, SEARCH = Call("ask", "model", "a.py:1"), Call("search", None, "a.py:2")
 def test_a_doubtful_call_starts_once_its_branch_is_slow():
     chooser = policy.Policy()
     chooser.took(MODEL, 1.0)
-    wanted = {"sure": (MODEL, 1.0), "doubtful": (MODEL, 0.25), "cheap": (SEARCH, 0.25), "remote": (MODEL, 0.05)}
+    wanted = {"sure": (MODEL, 1.0), "doubtful": (MODEL, 0.32), "cheap": (SEARCH, 0.25), "remote": (MODEL, 0.05)}
     assert list(chooser.choose(wanted, 20, (), now=0)) == ["sure", "cheap"]
     assert chooser.look_again
     assert list(chooser.choose(wanted, 20, (), now=policy.PATIENCE)) == ["sure", "doubtful", "cheap"]
+
+
+def test_an_unlikely_call_starts_only_behind_a_branch_that_is_slow_beyond_the_usual():
+    chooser = policy.Policy()
+    chooser.took(MODEL, 1.0)
+    wanted = {"unlikely": (MODEL, 0.15), "remote": (MODEL, 0.05)}
+    assert [list(chooser.choose(wanted, 20, (), now)) for now in (0, 4, 10, 1000)] == [[], [], *[["unlikely"]] * 2]
 
 
 def test_quick_calls_with_no_quota_do_not_make_a_branch_seem_slow():
@@ -55,7 +62,7 @@ def test_of_two_equally_likely_calls_the_cheaper_gets_the_last_of_the_waste():
     chooser = policy.Policy()
     chooser.took(MODEL, 1.0)
     wanted, sizes = {"long": (MODEL, 0.5), "short": (MODEL, 0.5)}, {"long": 50_000, "short": 500}
-    assert [list(chooser.choose(wanted, 2, (), now, sizes.get)) for now in (0, 10)][1] == ["short"]
+    assert [list(chooser.choose(wanted, 1, (), now, sizes.get)) for now in (0, 10)][1] == ["short"]
 
 
 def test_nothing_starts_before_its_write_or_its_sleep():

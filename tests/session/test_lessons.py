@@ -1,6 +1,7 @@
 """Gateways share what runs have taught, in far fewer statements than there are runs."""
 
 import asyncio
+import itertools
 from contextlib import asynccontextmanager
 
 import pytest
@@ -133,3 +134,9 @@ def test_what_is_known_stays_small_and_sound_whatever_runs_say():
 @pytest.mark.parametrize("data", [b"", b"\xc1", wire.pack((2, Known(1))), wire.pack((1, 5)), wire.pack(1)])
 def test_nothing_is_known_from_another_version_or_from_damage(data):
     assert learning.unpack(data) == Known()
+
+
+def test_a_program_is_a_chain_after_three_such_runs_until_one_gains_and_is_looked_at_now_and_then():
+    knowns = list(itertools.accumulate([Lesson(was_chain=True)] * 20, merged, initial=Known()))
+    assert [runs for runs, known in enumerate(knowns) if not known.is_chain] == [0, 1, 2, 16]
+    assert merged(knowns[-1], END).is_chain and not merged(knowns[-1], Lesson(was_chain=False)).is_chain

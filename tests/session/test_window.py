@@ -7,9 +7,11 @@ from support.providers import CALL, Fleet, Provider
 from support.virtual import run_virtually
 
 from lookahead.calls.history import LocalHistory
+from lookahead.calls.tariff import Order
 from lookahead.calls.waste import Cost, Waste
 from lookahead.core.learning import Known, Lesson
 from lookahead.core.messages import Guess, Plan
+from lookahead.dialects.size import Size
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
 
@@ -111,3 +113,33 @@ def test_history_is_kept_in_its_folder(tmp_path):
     LocalHistory(tmp_path).teach("code", Lesson(True, 0, {"model": 200}))
     assert LocalHistory(tmp_path).known("code") == Known(1, 0, {"model": 200})
     assert LocalHistory(tmp_path).known("other code") == Known()
+
+
+def test_waste_is_judged_by_what_the_code_usually_consumes_and_the_largest_bill_stays():
+    order, allowed = Order("line", Size(40_000, 0, 0)), []
+    for wasted in 90_000, 800_000, 840_000:
+        for waste in (cold := Waste(None), Waste(None, proven_tokens=1_000_000)):
+            waste.lost(Cost(tokens=wasted))
+            allowed.append(waste.allows(1.0, order))
+        assert cold.was_reached
+    assert allowed == [False, True, False, True, False, False]
+    waste = Waste(None, proven_tokens=1_000_000)
+    waste.lost(Cost(tokens=800_000))
+    while waste.allows(1.0, order):
+        waste.opened(len(allowed), order)
+        allowed.append(True)
+    assert 800_000 + 10_000 * (len(allowed) - 6) == 1_080_000
+
+
+def test_proven_code_may_have_more_doubtful_guesses_out_but_not_all_of_its_room():
+    _, (_, sent) = play((60, 3), (300, 1, 1, 0.9))
+    assert 140 < sent - 1 <= 153
+
+
+def test_a_long_fan_comes_to_have_a_thousand_guesses_in_flight():
+    waste, most = Waste(None), []
+    for waste.hits in 0, 200, 5000:
+        while not waste.is_full():
+            waste.opened(len(most), None)
+            most.append(waste.hits)
+    assert [sum(hits <= until for hits in most) for until in (0, 200, 5000)] == [256, 600, 1024]

@@ -3,7 +3,7 @@
 import pytest
 from support.waves import TOOLS, Waves, _Handler, check_waves
 
-from lookahead.agent.trials import TRIALS, Trials
+from lookahead.agent.trials import FREE_TRIALS, TRIALS, Trials
 from lookahead.core.messages import Call, Head, Part
 from lookahead.shadow.processes.protocol import Facts, Findings
 
@@ -102,3 +102,21 @@ for query in "abcd":
     notify(search(query))
 """
     check_waves(scripts, source, [4])
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize(("comes_true", "count"), [(False, FREE_TRIALS), (True, 20)])
+def test_trials_for_one_place_stop_unless_their_hunches_come_true(comes_true, count):
+    results = {f"call{number}.0.0.0": (Part("", 0, b"", True),) for number in range(8)}
+    trials, report = Trials(), findings(["slow.0.0.0"], dict.fromkeys([*results, "slow.0.0.0"], "here"))
+    trials.note(report)
+    for number in range(5):
+        hunches = [f"hunch{number}-{nth}.0.0.0" for nth in range(TRIALS)]
+        while trials.is_due(results):
+            trials.next(results)
+            trials.take(findings(hunches), now=0.0)
+        results |= dict.fromkeys(hunches, results["call0.0.0.0"])
+        trials.note(report._replace(reached=tuple(hunches) * comes_true))
+    assert trials.count == count
+    trials.note(findings([], dict.fromkeys([*results, "slow.0.0.0"], "another place")))
+    assert trials.is_due(results)

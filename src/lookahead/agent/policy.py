@@ -15,17 +15,23 @@ FRESH_FLOOR = 0.8
 """The least odds for a costly call that has just been found."""
 LONE_FLOOR, FLOOR_STEP = 0.35, 0.05
 """The same with no sure call under way, when every wait holds up the run, and what each such call adds."""
-STALE_FLOOR = 0.1
+STALE_FLOOR, LEAST_FLOOR = 0.3, 0.1
+"""The floor once patience has run out. Only behind a call that is slow beyond the usual does it fall further."""
 PATIENCE = 2.0
-"""In typical call times: how long it takes to get from the one floor to the other."""
+"""In typical call times: how long it takes to get from the first floor to the stale one."""
 CHEAP_FLOOR = 0.15
 """The least odds for a call that counts against no quota, in a run whose costly calls do."""
 KEEP_FLOOR = 0.07
 """A guess that is under way is dropped only below this."""
-WASTE = 0.35
+WASTE = 0.5
 """Wrong guesses may be expected to add this share to the time of the calls that the run needs."""
 RESERVE = 0.3
 """The part of that which is kept for likely calls that have waited long."""
+
+
+def _late_floor(waited: float) -> float:
+    """Return the least odds for a call that has waited for so many times the patience."""
+    return max(LEAST_FLOOR, STALE_FLOOR * min(1.0, 2 / waited))
 
 
 class Policy:
@@ -85,13 +91,13 @@ class Policy:
         risks = {key: (1 - odds) * (1 + sizes[key] / usual) / 2 for key, odds in costly.items()}
         for key in sorted(costly, key=lambda key: (key not in started, risks[key] / (costly[key] or 1e-9))):
             odds = costly[key]
-            waited = min(1.0, (now - self._found_at[key]) / (PATIENCE * typical)) if typical else 0.0
-            floor = fresh + (STALE_FLOOR - fresh) * waited
-            spare = room - reserve * (1 - waited * odds)
+            waited = (now - self._found_at[key]) / (PATIENCE * typical) if typical else 0.0
+            floor = fresh + (STALE_FLOOR - fresh) * waited if waited < 1 else _late_floor(waited)
+            spare = room - reserve * (1 - min(1.0, waited) * odds)
             if odds >= (KEEP_FLOOR if key in started else SURE) or (odds >= floor and risks[key] <= spare):
                 chosen.add(key)
                 room -= risks[key]
-            elif typical and STALE_FLOOR <= odds < floor:
+            elif typical and LEAST_FLOOR <= odds < floor:
                 self.look_again = max(0.02, typical / 8)
         return {
             key: odds

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from lookahead.calls.tariff import Order, Tariff
 
-MOST_OPEN = 256  # Guesses in flight or waiting for quota.
+FIRST_OPEN, MOST_OPEN = 256, 1024  # Guesses in flight or waiting for quota. Hits lead from one to the other.
 FIRST_TOKENS = 80_000
 MOST_BYTES = 32 << 20  # Of results that wait for the script.
 _MOST_UNCLAIMED = 4096
@@ -22,6 +22,7 @@ _GROWTH = 2  # Each token that the script consumes lets this many more go out, s
 SURE, _GAMBLE = 0.95, 0.6  # A doubtful guess may take its odds times this share of the tokens that are left.
 _FREE_CALLS = 64  # By default, a young run is judged as if it had made this many calls.
 _PER_HIT = 3  # Sure guesses that may be out for each that has come true, once that is more than a young run's.
+_DOUBTFUL_PART = 0.85  # Of the proven calls. The rest of that room is kept for sure guesses.
 _LEAST_SECONDS = 0.1
 _STALE_MISSES = 8  # A finished guess is waste once the script has made this many calls that nobody foresaw.
 
@@ -64,7 +65,8 @@ class Waste:
 
     def is_full(self) -> bool:
         """Whether no guess at all may start until some have ended or have been claimed."""
-        if len(self._open) >= MOST_OPEN or len(self._fresh) >= _MOST_UNCLAIMED:
+        most_open = min(MOST_OPEN, max(FIRST_OPEN, _PER_HIT * self.hits))
+        if len(self._open) >= most_open or len(self._fresh) >= _MOST_UNCLAIMED:
             return True
         usual = max(self._largest, self._all.size // max(1, self._calls))
         return self._unclaimed.size + len(self._open) * usual > MOST_BYTES
@@ -88,7 +90,7 @@ class Waste:
 
     def _most_calls(self, used: float, odds: float) -> float:
         """Return how many calls' worth of time may be wasted or unconfirmed by default, with `used` calls' consumed."""
-        earned = _DEFAULT_SHARE * max(used, _FREE_CALLS)
+        earned = max(_DEFAULT_SHARE * max(used, _FREE_CALLS), _DOUBTFUL_PART * self._proven_calls)
         return max(earned, _PER_HIT * self.hits, self._proven_calls) if odds >= SURE else earned
 
     def _tokens_out(self) -> int:

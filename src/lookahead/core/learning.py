@@ -16,6 +16,7 @@ _MOST_OUTCOMES = 40.0
 """Earlier runs count as at most this many outcomes of a branch, so that a run on other data soon has its say."""
 _MOST_BRANCHES, _MOST_QUOTAS, _LONGEST_NAME = 512, 64, 100
 MOST_PLACES = 512
+_CHAINS_FOR_PROOF, _CHAINS_BETWEEN_LOOKS = 3, 16
 _FADING = 0.9
 """What is left of a large run's figures after each smaller one."""
 
@@ -36,6 +37,12 @@ class Known(NamedTuple):
     branches: dict[str, Counts] = _NOTHING
     proofs: dict[int, int] = _NOTHING  # By a place's digest: the runs that only gathered its streams.
     unsafe: tuple[int, ...] = ()  # The places at which some run has acted on a stream.
+    chains: int = 0  # The latest runs in a row that had a shadow, which saved them next to nothing.
+
+    @property
+    def is_chain(self) -> bool:
+        """Whether the next run is taken to have nothing to overlap. Now and then one is not, in case data differ."""
+        return self.chains >= _CHAINS_FOR_PROOF and self.chains % _CHAINS_BETWEEN_LOOKS != 0
 
 
 @record
@@ -48,6 +55,7 @@ class Lesson(NamedTuple):
     branches: dict[str, Counts] = _NOTHING
     safe: tuple[int, ...] = ()
     unsafe: tuple[int, ...] = ()
+    was_chain: bool | None = None  # None if it cannot tell.
 
 
 def merged(known: Known, lesson: Lesson) -> Known:
@@ -56,6 +64,8 @@ def merged(known: Known, lesson: Lesson) -> Known:
         tokens, quotas = _most(lesson.tokens, known.tokens), [it for it in lesson.calls if len(it) <= _LONGEST_NAME]
         calls = {quota: _most(lesson.calls[quota], known.calls.get(quota, 0)) for quota in quotas}
         known = known._replace(runs=known.runs + 1, tokens=tokens, calls=_newest({}, calls, _MOST_QUOTAS))
+    if lesson.was_chain is not None:
+        known = known._replace(chains=known.chains + 1 if lesson.was_chain else 0)
     if lesson.branches:
         known = known._replace(branches=add_counts(known.branches, lesson.branches))
     if lesson.safe:

@@ -134,6 +134,7 @@ class Usage(NamedTuple):
     safe_places: tuple[str, ...] = ()  # As in `runner.habits`, once it has ended well.
     unsafe_places: tuple[str, ...] = ()  # As soon as it has printed or acted during a stream from one.
     branches: dict[str, tuple[float, float]] = Lesson().branches  # As in `Lesson`, once it has ended.
+    was_chain: bool | None = None  # Likewise.
 
 
 @record

@@ -223,7 +223,8 @@ class Attempt:
         elif kind is Usage:
             self.session.safe_places.program.note_unsafe(message.unsafe_places)
             self.session.safe_places.program.note_safe(message.safe_places)
-            self._hub.history.teach(self._claim.job.program, Lesson(branches=message.branches))
+            lesson = Lesson(branches=message.branches, was_chain=message.was_chain)
+            self._hub.history.teach(self._claim.job.program, lesson)
         elif kind is Sync and not self.session.detached:
             return self.session.recorder.after(lambda: self._send(Synced()))
         elif kind is Restore:
