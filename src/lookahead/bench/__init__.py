@@ -3,6 +3,7 @@
 from pathlib import Path
 
 WORKLOADS = Path(__file__).with_name("workloads")
+UNMARKED = Path(__file__).with_name("unmarked")
 TOOLS = WORKLOADS / "agent_tools.py"
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from itertools import cycle
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -28,3 +29,9 @@ def arrivals(scripts: Sequence[Path], per_hour: float, seconds: float, seed: int
         task = f"hot{rng.randrange(HOT_TASKS)}" if rng.random() < HOT_TASK_SHARE else f"task{len(found)}"
         found.append(Arrival(at, rng.choices(scripts, weights)[0], f"{task}-{seed}"))
     return found
+
+
+def mixed(schedule: Sequence[Arrival], scripts: Sequence[Path], share: float, seed: int) -> list[Arrival]:
+    """Give a share of the arrivals to these other scripts, in turn. The rest, and all times and tasks, stay."""
+    rng, turns = Random(f"mixed {seed}"), cycle(scripts)
+    return [arrival._replace(script=next(turns)) if rng.random() < share else arrival for arrival in schedule]

@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from lookahead.bench import TOOLS, figures, scripts_in
-from lookahead.bench.arrivals import Arrival, arrivals
+from lookahead.bench import TOOLS, UNMARKED, figures, scripts_in
+from lookahead.bench.arrivals import Arrival, arrivals, mixed
 from lookahead.bench.load import Load, Outcome, drive
 from lookahead.bench.pulse import Pulse
 from lookahead.bench.usage import Sampler
@@ -58,6 +58,8 @@ class Options(NamedTuple):
     failure_rate: float = 0.0
     cut_rate: float = 0.0
     patience: float | None = None
+    unmarked: float = 0.0
+    unmarked_scripts: Path = UNMARKED
 
 
 @contextmanager
@@ -104,6 +106,20 @@ def _realistic_env(sim: SimClient) -> dict[str, str]:
     return {"AGENT_TLS_URL": f"https://{name}:{stats['tls']['port']}", "AGENT_ROOT": stats["tls"]["certificate"]}
 
 
+def _copy_scripts(source: Path, folder: Path) -> list[Path]:
+    if not (scripts := scripts_in(Path(shutil.copytree(source, folder)))):
+        raise UsageError(f"{source} holds no Python scripts")
+    return scripts
+
+
+def _instant_twin(sims: Sequence[SimClient]) -> Simulator:
+    """Start a simulator that gives the same answers as these, at once."""
+    first, *others = ({name: sim.stats()[name] for name in ("seed", "rules")} for sim in sims)
+    if any(other != first for other in others):
+        raise UsageError("for --unmarked, start every --sim with the same --seed and --rules")
+    return Simulator(scale=0, output="seeded", **first)
+
+
 def _saved_baseline(path: str, schedule: Sequence[Arrival], profile: str | None) -> dict[str, Any]:
     try:
         saved = msgspec.json.decode(Path(path).read_bytes())
@@ -113,7 +129,9 @@ def _saved_baseline(path: str, schedule: Sequence[Arrival], profile: str | None)
     except (OSError, KeyError, TypeError, msgspec.DecodeError):
         raise UsageError(f"--baseline takes {', '.join(_SIDES)} or a --json file with a baseline, not {path}") from None
     if saved.get("version") != VERSION or not same:
-        raise UsageError(f"{path} has other arrivals: use its --rate, --seconds, --warm-up, --cool-down and --seed")
+        raise UsageError(
+            f"{path} has other arrivals: use its --rate, --seconds, --warm-up, --cool-down, --seed and --unmarked"
+        )
     if (theirs := saved.get("options", {}).get("profile", "light")) != profile:
         raise UsageError(f"{path} was measured with --profile {theirs}: use that, or another baseline")
     return dict(saved["sequential"])
@@ -126,11 +144,11 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="lookahead-bench-")))
         scratch.chmod(0o711)  # Under root, the store runs as another user.
-        folder = Path(shutil.copytree(options.scripts, scratch / "scripts"))
-        shutil.copy(TOOLS, folder)
-        if not (scripts := scripts_in(folder)):
-            raise UsageError(f"{options.scripts} holds no Python scripts")
+        scripts = _copy_scripts(options.scripts, scratch / "scripts")
+        shutil.copy(TOOLS, scratch / "scripts")
+        unmarked = _copy_scripts(options.unmarked_scripts, scratch / "unmarked") if options.unmarked else []
         schedule = arrivals(scripts, options.rate, end + options.cool_down, options.seed)
+        schedule = mixed(schedule, unmarked, options.unmarked, options.seed)
         report: dict[str, Any] = {"version": VERSION, "options": options._asdict()}
         if options.baseline not in _SIDES:
             report["sequential"] = _saved_baseline(options.baseline, schedule, options.profile)
@@ -138,6 +156,7 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
         sims = [SimClient(url) for url in options.sim]
         sims = sims or [stack.enter_context(_own_simulator(options)) for _ in range(options.simulators)]
         envs = [_realistic_env(sim) if options.profile == "realistic" else {} for sim in sims]
+        twin = stack.enter_context(_instant_twin(sims)).url if unmarked else ""
         if not options.cluster:
             say("starting a cluster")
         cluster = (
@@ -146,6 +165,7 @@ def run(options: Options, say: Callable[[str], None]) -> dict[str, Any]:
             else stack.enter_context(_own_cluster(options, scratch / "cluster"))
         )
         load = Load(cluster.path, [sim.url for sim in sims], envs, options.work, options.workers, options.time_limit)
+        load = load._replace(unmarked=unmarked, instant_simulator=twin)
         slots = cluster.quotas["model"].slots if "model" in cluster.quotas else None
         for side in _SIDES.get(options.baseline, ["lookahead"]):
             say(f"{side}: {len(schedule)} runs arrive over {end + options.cool_down:.0f} s")

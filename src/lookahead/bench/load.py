@@ -10,10 +10,12 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from lookahead.bench import reruns
 from lookahead.bench.arrivals import Arrival
 from lookahead.bench.judge import judge, read_trace, without_trace
 from lookahead.bench.waits import split
@@ -41,6 +43,8 @@ class Load(NamedTuple):
     time_limit: float
     sequential: bool = False
     patience: float | None = None  # After the last arrival, for the runs to end.
+    unmarked: Sequence[Path] = ()  # The scripts that do not call `agent_tools`.
+    instant_simulator: str = ""  # On which plain Python runs those, to judge them.
 
 
 class Outcome(msgspec.Struct):
@@ -123,6 +127,9 @@ class _Worker:
         shard = number % len(self._sims)
         env = self._sims[shard].env(run) | self._load.envs[shard]
         env |= {"AGENT_SCALE": str(self._scales[shard]), "AGENT_WORK": str(self._load.work), "AGENT_TRACE": "-"}
+        is_unmarked = arrival.script in self._load.unmarked
+        if is_unmarked:
+            env = reruns.env_for(self._sims[shard], run)
         due = self._began + arrival.at
         outcome = Outcome(arrival.at, arrival.script.stem, arrival.task, run, late=time.time() - due)
         try:
@@ -131,6 +138,7 @@ class _Worker:
                 [arrival.task],
                 run_id=run,
                 env=env,
+                prefetch=reruns.marks_for(self._sims[shard]) if is_unmarked else (),
                 sequential=self._load.sequential,
                 time_limit=self._load.time_limit,
                 line_buffered=False,
@@ -155,9 +163,13 @@ class _Worker:
             return
         outcome.first_call = log[0]["start"] - zero - arrival.at
         with self._replays:
-            work = self._load.work * self._scales[shard]
-            verdict = judge(arrival.script, [arrival.task], stdout, stderr, log, skipped_work=work)
-        if not verdict.faults:
+            if is_unmarked := arrival.script in self._load.unmarked:
+                instant = SimClient(self._load.instant_simulator)
+                verdict = reruns.judge(arrival.script, [arrival.task], stdout, log, instant)
+            else:
+                work = self._load.work * self._scales[shard]
+                verdict = judge(arrival.script, [arrival.task], stdout, stderr, log, skipped_work=work)
+        if not (verdict.faults or is_unmarked):  # Only a trace tells where the time went.
             due, trace, ahead = self._began + arrival.at, read_trace(stderr), self._clocks_ahead[shard]
             outcome.parts, added = split(trace, verdict.served, due, due + outcome.wait, ahead)
             outcome.limit, outcome.added = verdict.ideal, added[:: len(added) // _ADDED_A_RUN + 1]

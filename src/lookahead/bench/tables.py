@@ -34,7 +34,7 @@ def tables(reports: Sequence[Report]) -> dict[str, Table]:
             run.at += load["began"] - zero
             runs.append(run)
     timed = [run for run in runs if run.parts and start <= run.at < end]
-    finished = sum(start <= run.at + run.wait < end for run in runs if run.parts)
+    finished = sum(start <= run.at + run.wait < end for run in runs if not run.faults)
     sides = [report.get("lookahead") or report["nodes"] for report in reports if report.keys() & {"lookahead", "nodes"}]
     by_machine = {side.get("machine", ""): msgspec.convert(side["usage"], list[Sample]) for side in sides}
     spans = [[it for it in samples if start <= it.time - zero <= end] for samples in by_machine.values()]
@@ -135,7 +135,7 @@ def _course(runs: Sequence[Outcome], pulse: Sequence[dict[str, float]], zero: fl
         row: dict[str, float | None] = {
             "arrived/h": round(3600 * sum(start <= run.at < end for run in runs) / (end - start)),
             "finished/h": round(
-                3600 * sum(start <= run.at + run.wait < end for run in runs if run.parts) / (end - start)
+                3600 * sum(start <= run.at + run.wait < end for run in runs if not run.faults) / (end - start)
             ),
         }
         row |= {name: round(value) for name, value in after.items() if name not in ("time", "commits", "log_bytes")}

@@ -11,7 +11,7 @@ from typing import IO, Any
 
 import click
 
-from lookahead.bench import WORKLOADS
+from lookahead.bench import UNMARKED, WORKLOADS
 
 _POSITIVE, _NOT_NEGATIVE, _COUNT = click.FloatRange(0, min_open=True), click.FloatRange(0), click.IntRange(1)
 _SHARE = click.FloatRange(0, 1)
@@ -26,6 +26,14 @@ _SHARE = click.FloatRange(0, 1)
     default=WORKLOADS,
     show_default="the 12 workloads",
     help="A folder of scripts that call agent_tools.",
+)
+@click.option("--unmarked", type=_SHARE, default=0, help="The share of arrivals that run an unmarked script instead.")
+@click.option(
+    "--unmarked-scripts",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    default=UNMARKED,
+    show_default="six that use the openai SDK, commands, a webhook and SQLite",
+    help="A folder of those.",
 )
 @click.option(
     "--profile",
