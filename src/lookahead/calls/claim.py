@@ -18,6 +18,7 @@ from lookahead.calls.providers import Providers
 from lookahead.calls.purse import Purse
 from lookahead.calls.verdicts import Verdict
 from lookahead.core import orders
+from lookahead.core.waiting import wait_for
 from lookahead.dialects.hints import Budget
 from lookahead.quota.congestion import Phase
 from lookahead.quota.estimates import Weight
@@ -256,7 +257,7 @@ class Claim:
         relays = self._providers.couriers.relays
         assert relays
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(relays.hang_up(self.ask.relay, self.name), self.longest_seconds)
+            await wait_for(relays.hang_up(self.ask.relay, self.name), self.longest_seconds)
             self.give_way()
 
     def call_off(self) -> None:

@@ -27,6 +27,7 @@ from lookahead.calls.recorder import Recorder
 from lookahead.calls.slots import Slots
 from lookahead.calls.stored_answers import TIMEOUT, IdFinder, creditor_of, debt_name, deletion_of
 from lookahead.core.messages import Part, Request
+from lookahead.core.waiting import wait_for
 from lookahead.store.debt import Debt, Debts
 
 _log = logging.getLogger(__name__)
@@ -115,7 +116,7 @@ class Leftovers:
         """Wait until none is left, but no longer than a call may take."""
         if self._open:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._none_left.wait(), self._session.slots.longest_call + TIMEOUT)
+                await wait_for(self._none_left.wait(), self._session.slots.longest_call + TIMEOUT)
 
     def _start(self, work: Coroutine[Any, Any, Any]) -> None:
         self._open.add(task := self._hub.watch(asyncio.create_task(work)))
@@ -137,7 +138,7 @@ class Leftovers:
         """The first goes alone and a refusal ends the work, so a provider that deletes nothing costs one request."""
         debts = []
         with contextlib.suppress(TimeoutError):  # The script may never have another gateway.
-            debts = await asyncio.wait_for(self._debts.abandoned(creditor), self._session.slots.longest_call)
+            debts = await wait_for(self._debts.abandoned(creditor), self._session.slots.longest_call)
         random.shuffle(debts)  # One that is always refused must not always be first.
         paid, count, is_paying = 0, 1, True
         while is_paying and paid < len(debts):

@@ -6,70 +6,79 @@ mid-stream, so one run that acts on a stream there outweighs any number that did
 
 from __future__ import annotations
 
-import zlib
-from collections import Counter
 from collections.abc import Callable, Iterable
+from hashlib import blake2b
 from itertools import islice
 from typing import NamedTuple
 
+from lookahead.core.learning import MOST_PLACES, Known, Lesson
 from lookahead.core.wire import record
 
 _PROOFS = 3  # Runs that must have ended well, having only gathered at a place, before later runs rely on it.
-_MOST_PLACES = 256
+
+Digests = tuple[frozenset[int], frozenset[int]]
+"""Of the places that are proven, and of those that are unsafe."""
 
 
-def _digest(place: str) -> int:
-    """A place's name may have any length."""
-    return zlib.crc32(place.encode(errors="replace"))
+def digests_in(known: Known) -> Digests:
+    may_lack_unsafe = len(known.unsafe) >= MOST_PLACES
+    proven = () if may_lack_unsafe else (place for place, count in known.proofs.items() if count >= _PROOFS)
+    return frozenset(proven), frozenset(known.unsafe)
+
+
+def _digest(way: str, place: str) -> int:
+    return int.from_bytes(blake2b(f"{way} {place}".encode(errors="surrogatepass"), digest_size=8).digest())
 
 
 @record
 class KnownPlaces(NamedTuple):
     """What a gateway tells a session of its program's places."""
 
+    way: str = ""
     proven: tuple[int, ...] = ()
     unsafe: tuple[int, ...] = ()
 
 
 class ProgramPlaces:
-    """What the runs of one program, started in one way, have shown."""
+    """What the runs of one program, started in one `way`, have shown, as a gateway keeps it for one of them."""
 
-    def __init__(self) -> None:
-        self._proofs: Counter[int] = Counter()
-        self._unsafe: set[int] = set()
-        self.known = KnownPlaces()
-        self._watchers: set[Callable[[KnownPlaces], None]] = set()
+    def __init__(
+        self,
+        way: str,
+        known: Callable[[], Known],
+        teach: Callable[[Lesson], object],
+        watch: Callable[[Callable[[Digests], None], bool], None],
+    ) -> None:
+        self._way, self._known, self._teach, self._watch = way, known, teach, watch
+        self._tell: Callable[[KnownPlaces], None] = lambda known: None
 
     def watch(self, tell: Callable[[KnownPlaces], None]) -> None:
-        """Have a live run told what is known, now and whenever that changes."""
-        self._watchers.add(tell)
-        tell(self.known)
+        """Have the live run told what is known, now and whenever that changes."""
+        self._tell = tell
+        self._watch(self._pass_on, True)
+        self._pass_on(digests_in(self._known()))
 
-    def unwatch(self, tell: Callable[[KnownPlaces], None]) -> None:
-        self._watchers.discard(tell)
+    def unwatch(self) -> None:
+        self._watch(self._pass_on, False)
 
     def note_safe(self, places: Iterable[str]) -> None:
         """Count one run that has ended well, and has proved these places."""
-        for place in set(map(_digest, places)):
-            if place in self._proofs or len(self._proofs) < _MOST_PLACES:
-                self._proofs[place] += 1
-        self._spread()
+        self._teach(Lesson(safe=self._digests(places)))
 
     def note_unsafe(self, places: Iterable[str]) -> None:
-        self._unsafe.update(islice(map(_digest, places), 0 if self._has_too_many else _MOST_PLACES))
-        self._spread()
+        self._teach(Lesson(unsafe=self._digests(places)))
 
-    def _spread(self) -> None:
-        proven = () if self._has_too_many else (place for place, count in self._proofs.items() if count >= _PROOFS)
-        if (known := KnownPlaces(tuple(proven), tuple(sorted(self._unsafe)))) != self.known:
-            self.known = known
-            for tell in self._watchers:
-                tell(known)
+    def is_proven(self, place: str) -> bool:
+        return _digest(self._way, place) in digests_in(self._known())[0]
 
-    @property
-    def _has_too_many(self) -> bool:
-        """Whether some unsafe places may have gone unnoted."""
-        return len(self._unsafe) >= _MOST_PLACES
+    def is_unsafe(self, place: str) -> bool:
+        return _digest(self._way, place) in self._known().unsafe
+
+    def _pass_on(self, digests: Digests) -> None:
+        self._tell(KnownPlaces(self._way, *map(tuple, digests)))
+
+    def _digests(self, places: Iterable[str]) -> tuple[int, ...]:
+        return tuple(_digest(self._way, place) for place in islice(dict.fromkeys(places), MOST_PLACES))
 
 
 class SafePlaces:
@@ -80,5 +89,5 @@ class SafePlaces:
         self.program = KnownPlaces()
 
     def __contains__(self, place: str) -> bool:
-        digest = _digest(place)
+        digest = _digest(self.program.way, place)
         return digest not in self.program.unsafe and (place in self.own or digest in self.program.proven)

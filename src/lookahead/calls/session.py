@@ -15,6 +15,7 @@ from lookahead.calls.context import Context
 from lookahead.calls.counterpart import Counterpart
 from lookahead.calls.delays import Delays
 from lookahead.calls.flight import Flight
+from lookahead.calls.history import History
 from lookahead.calls.home import Home
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line, joined_lines
@@ -101,12 +102,14 @@ class Session(Context[Flight]):
         orphan: Orphan | None = None,
         owner: Owner = ANYONE,
         line: Line | None = None,
+        history: History | None = None,
     ) -> None:
         """`send` reaches the attempt's agent, and must not call back into the session.
 
         `orphan` is given the key and epoch of an earlier intent that has no outcome. It returns once the store
         says what became of it, or never will, and says whether a silent node could still send it.
         With no `line` to a gateway, its `hub` serves the session too. `epoch` is the one that starts the script.
+        `history` takes the place of the hub's.
         """
         self.owner = owner
         self.counterpart: Counterpart | None = None  # If that is in this process.
@@ -115,7 +118,7 @@ class Session(Context[Flight]):
             line, far = joined_lines(epoch)
             self.counterpart = Counterpart(hub, far, run, epoch, owner)
         self._calls: dict[str, Occurrence] = {}
-        proposals = Proposals(max_waste, hub.history, owner.program)
+        proposals = Proposals(max_waste, history or hub.history, owner.program)
         super().__init__(hub, (run, epoch), line, Recorder(line, epoch, self._fenced), proposals, self._calls, send)
         if self.counterpart:
             self.slots.obey(self.counterpart.hub.terms)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from lookahead.calls.tariff import Order, Tariff
 
-MOST_OPEN = 256  # Guesses in flight or waiting for quota.
+FIRST_OPEN, MOST_OPEN = 256, 1024  # Guesses in flight or waiting for quota. Hits lead from one to the other.
 FIRST_TOKENS = 80_000
 MOST_BYTES = 32 << 20  # Of results that wait for the script.
 _MOST_UNCLAIMED = 4096
@@ -22,6 +22,7 @@ _GROWTH = 2  # Each token that the script consumes lets this many more go out, s
 SURE, _GAMBLE = 0.95, 0.6  # A doubtful guess may take its odds times this share of the tokens that are left.
 _FREE_CALLS = 64  # By default, a young run is judged as if it had made this many calls.
 _PER_HIT = 3  # Sure guesses that may be out for each that has come true, once that is more than a young run's.
+_DOUBTFUL_PART = 0.85  # Of the proven calls. The rest of that room is kept for sure guesses.
 _LEAST_SECONDS = 0.1
 _STALE_MISSES = 8  # A finished guess is waste once the script has made this many calls that nobody foresaw.
 
@@ -42,9 +43,9 @@ class Waste:
     """Any guess may turn out to be waste, so its time counts until it is claimed. With a `share`, so do its tokens."""
 
     def __init__(self, share: float | None, proven_tokens: int = 0, proven_calls: int = 0) -> None:
-        """The last run of the same code ended well, having consumed `proven_tokens` and `proven_calls`."""
+        """Recent runs of the same code ended well, having consumed up to `proven_tokens` and `proven_calls`."""
         self._share, self.is_strict = share, share is not None
-        self._first = FIRST_TOKENS + proven_tokens
+        self._first, self._proven_tokens = FIRST_TOKENS + proven_tokens, proven_tokens
         self._proven_calls = proven_calls
         self.hits = 0  # Guesses that the script has reached, whether or not they had started.
         self.was_reached = False
@@ -64,7 +65,8 @@ class Waste:
 
     def is_full(self) -> bool:
         """Whether no guess at all may start until some have ended or have been claimed."""
-        if len(self._open) >= MOST_OPEN or len(self._fresh) >= _MOST_UNCLAIMED:
+        most_open = min(MOST_OPEN, max(FIRST_OPEN, _PER_HIT * self.hits))
+        if len(self._open) >= most_open or len(self._fresh) >= _MOST_UNCLAIMED:
             return True
         usual = max(self._largest, self._all.size // max(1, self._calls))
         return self._unclaimed.size + len(self._open) * usual > MOST_BYTES
@@ -88,7 +90,7 @@ class Waste:
 
     def _most_calls(self, used: float, odds: float) -> float:
         """Return how many calls' worth of time may be wasted or unconfirmed by default, with `used` calls' consumed."""
-        earned = _DEFAULT_SHARE * max(used, _FREE_CALLS)
+        earned = max(_DEFAULT_SHARE * max(used, _FREE_CALLS), _DOUBTFUL_PART * self._proven_calls)
         return max(earned, _PER_HIT * self.hits, self._proven_calls) if odds >= SURE else earned
 
     def _tokens_out(self) -> int:
@@ -118,7 +120,7 @@ class Waste:
             fits = out + tokens <= self._share * (used or FIRST_TOKENS)
             self.was_reached |= not fits
             return fits
-        if wasted > FIRST_TOKENS + _DEFAULT_SHARE * used:
+        if wasted > FIRST_TOKENS + _DEFAULT_SHARE * max(used, self._proven_tokens):
             self.was_reached = True
             return False
         left = self._first + _GROWTH * used - out

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lookahead.calls.flight import Flight
+from lookahead.calls.history import History
 from lookahead.calls.home import Home
 from lookahead.calls.line import Leg, Line
 from lookahead.calls.recorder import SaveLate
@@ -51,8 +52,11 @@ class Stay:
         job = assign.job
         self._hub, self._line, self._to_agent = hub, line, to_agent
         owner = Owner(job.submitter, job.program, job.priority, job.team)
+        history = History()  # Its gateway keeps what the run adds to this.
+        history.take(job.program, assign.known)
+        history.on_lesson = lambda _, lesson: line.tell(lesson)
         self.session = session = Session(
-            hub, assign.run, assign.epoch, self._from_session, job.max_waste, self._await_outcome, owner, line=line
+            hub, assign.run, assign.epoch, self._from_session, job.max_waste, self._await_outcome, owner, line, history
         )
         self.on_quit: Callable[[str], None] = lambda why: None  # Ends the script, or lets go of its gateway.
         self._steps, self._is_suspect = Steps(), assign.suspect

@@ -21,6 +21,7 @@ from lookahead.calls.safe_places import ProgramPlaces
 from lookahead.calls.saving import TO_REPLAY, plain
 from lookahead.core.forms import is_well_formed
 from lookahead.core.handover import LAST_SECONDS, Adopt, NoScript, Rejoined, Release, seal_of
+from lookahead.core.learning import Lesson
 from lookahead.core.nodes import (
     Assign,
     AwaitAlone,
@@ -42,6 +43,7 @@ from lookahead.core.nodes import (
     Why,
 )
 from lookahead.core.relaying import Trace
+from lookahead.core.waiting import wait_for
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.gateway.runs.witness import Witness
@@ -108,6 +110,7 @@ class Attempt:
         line.on(Doing, witness.hear)
         line.on(Resting, lambda _: witness.hear_rest())
         line.on(Usage, self._learn)
+        line.on(Lesson, partial(hub.history.teach, job.program))
         line.on(Quit, lambda quit: self.stop(_CUTS[quit.why]))
         line.answer(AwaitOutcome, lambda asked: outcomes.wait(run, asked.key, asked.epoch))
         line.answer(Trace, lambda trace: outcomes.salvage.trace(run, trace))
@@ -170,6 +173,7 @@ class Attempt:
         if (lead := self._hub.store_lead) is not None:
             assign = assign._replace(store_time=time.monotonic() + lead)
         assign, cores = assign._replace(opened=self._opened), self.witness.program.cores
+        assign = assign._replace(known=self._hub.history.known(job.program))
         runner.channel.send(assign._replace(suspect=self.is_suspect, cores=cores, is_alone=is_alone))
 
     async def adopt(self, fleet: Fleet, record: Record, silence: float = 0.0) -> Runner | None:
@@ -235,6 +239,7 @@ class Attempt:
 
     def _learn(self, usage: Usage) -> None:
         self.witness.program.learn(usage)
+        self._hub.history.teach(self._claim.job.program, Lesson(branches=usage.branches, was_chain=usage.was_chain))
         if self._places:
             self._places.note_unsafe(usage.unsafe_places)
             self._places.note_safe(usage.safe_places)
@@ -266,7 +271,7 @@ class Attempt:
     async def flights(self) -> list[Span]:
         """Return the spans of the calls in flight, or none if the runner does not say in good time."""
         try:
-            spans = await asyncio.wait_for(self.line.ask(ShowFlights()), _SHOW_SECONDS) if self.is_placed else ()
+            spans = await wait_for(self.line.ask(ShowFlights()), _SHOW_SECONDS) if self.is_placed else ()
             return [span for span in spans if type(span) is Span and is_well_formed(span)]
         except (TimeoutError, TypeError):
             return []
@@ -321,7 +326,7 @@ class Attempt:
         runner, self._runner = self._runner, None
         self.line.lose()
         if self._places:
-            self._places.unwatch(self.line.tell)
+            self._places.unwatch()
         if runner is None or runner.guests.get(self._claim.run) is not self:
             return None
         del runner.guests[self._claim.run]

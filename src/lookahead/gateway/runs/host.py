@@ -88,6 +88,7 @@ class Host:
         self._claiming = asyncio.Lock()
         self.draining = False
         self.keys_of: Callable[[str], Awaitable[dict[str, str] | None]] | None = None  # A team's stored keys.
+        self.recall: Callable[[str], Awaitable[None]] | None = None  # Updates the hub's history of a program.
         self.on_exit: Callable[[str], Coroutine[Any, Any, None]] | None = None  # Told of each run that finishes.
         self.counters: Counter[str] = Counter()
         self._running_seconds, self._counted_at = 0.0, time.monotonic()
@@ -400,6 +401,8 @@ class Host:
                 if (keys := await self.keys_of(claim.job.team)) is None:
                     return "a key of its team was encrypted under another secret: store that again, and resume it"
                 attempt.env = with_keys(attempt.env, keys)
+            if self.recall:
+                await self.recall(claim.job.program)
             is_fresh = claim.epoch == claim.base + 1 and not claim.job.is_retry
             record = Record() if is_fresh else await attempt.read_record()
             attempt.witness.resume_from(record.trail)
