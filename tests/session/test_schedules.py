@@ -108,6 +108,8 @@ async def live(hub, run, rng):
             return
         script.session.detach()
         await asyncio.sleep(rng.choice([0, 0.1, 5]))
+        while any(flight.owner for flight in script.session.flights):  # As a resume waits for the last sidecar.
+            await asyncio.sleep(0.1)
         await script.session.flushed()
 
 
