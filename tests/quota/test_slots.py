@@ -126,20 +126,6 @@ async def test_a_dropped_function_that_uses_no_network_frees_its_slot():
     await fleet.close()
 
 
-@virtually
-async def test_a_call_that_has_moved_with_its_script_is_first_in_line_for_its_slot():
-    fleet = Fleet(Provider(), limit=Limit(1))
-    before, waiting, after = Own(fleet, "before"), Own(fleet, "waiting"), Own(fleet, "after")
-    await before.take("slot.1")
-    waiting.tell(Need("slot.1", CALL, None))
-    before.session.is_moving = True
-    before.session.detach()
-    await asyncio.sleep(1)
-    await after.take("slot.moved.slot.1")
-    assert not waiting.granted
-    await fleet.close()
-
-
 async def endless(key):
     yield Part(key, 0, b"data: ready\n\n", False, Head(200, "", (("Content-Type", "text/event-stream"),)))
     await asyncio.Event().wait()

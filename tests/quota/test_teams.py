@@ -24,7 +24,7 @@ async def parts_of(limit, gateways, homes):
         for number in range(count):
             at = homes[team][number % len(homes[team])] if homes else number % gateways
             agent = fleet.agent(f"{team} {number}", prompt=prompt, max_tokens=100, at=at)
-            agent.session.owner = Owner("root", team, 1000 * (team == "wide"), team)
+            agent.session.counterpart.claims.owner = Owner("root", team, 1000 * (team == "wide"), team)
             runs.append(asyncio.create_task(agent.chain(200)))
     used = Counter()
     await asyncio.sleep(40 if limit.slots else 150)

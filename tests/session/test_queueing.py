@@ -64,6 +64,7 @@ async def test_a_host_that_queues_gets_few_guesses_and_they_are_drained(attempt,
         script.guess(*guesses)
         await until(lambda: len(sim.log()) == calls + len(guesses))
         script.drop(*guesses)
+        await until(lambda: all(state == "draining" for _, _, state in host.gate.holders()))
         clock.now += 0.001
         script.need(key)
         await until(lambda: len(sim.log()) == calls + len(guesses) + 1)
