@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 from lookahead.core.wire import record
 
 M = TypeVar("M")
+MOST_QUESTIONS = 16_384  # At once. A script has at most one for each call in flight.
 
 
 @record
@@ -94,11 +95,14 @@ class Line:
         self.leg = leg
         for notify in self.on_rejoin:
             notify()
-        for number, (message, _) in self._asked.items():
-            self.tell(Question(number, message))
+        for number, (message, reply) in self._asked.items():
+            if not reply.done():
+                self.tell(Question(number, message))
 
     def _on_question(self, question: Question) -> None:
         answerer = self._answerers[type(question.message)]
+        if len(self._answering) >= MOST_QUESTIONS:
+            raise ValueError("the other end has asked too many questions at once")
 
         async def reply() -> None:
             self.tell(Reply(question.number, await answerer(question.message)))

@@ -195,6 +195,8 @@ class Stay:
         return self.session.recorder.continues(adopt)
 
     def join(self, adopt: Adopt, leg: Leg) -> None:
+        if self._departing:
+            self._departing.cancel()
         leg.tell(Rejoined())
         self._line.rejoin(leg)
         self._told, self._leaving_since, self._evicting_until = None, None, 0.0
