@@ -1,14 +1,14 @@
-"""What a script of the realistic profile costs a gateway and the store's primary, as in a large cluster.
+"""What a script of the realistic profile costs a gateway, a relay and the store's primary, as in a large cluster.
 
     python benchmarks/gateway_cpu.py FILE [--live 50] [--first-runs] [--printed] [--cancellable]
 
 Real scripts need 5 s of CPU each, so few fit on one machine. If FILE does not exist, each workload is first run on a
 real cluster, which takes about 7 minutes, and what its agent says is kept there. Record again after a change to scripts
-or runners. Those messages are then played at one real gateway, through a runner's real uplink and sender.
+or agents. Those messages are then played through runners' real sessions, at one real gateway and one real relay.
 
-This one process plays all runners, at about 1 s of CPU a script, so it cannot fill the gateway. What a gateway takes
-with no runs, for its links and timers, is therefore given apart. Each run is submitted and followed by the real
-client, and all links have TLS. The live runs are spread evenly over the recording.
+This one process plays all runners, so it cannot fill the gateway. What each node takes with no runs, for its links and
+timers, is therefore given apart. Each run is submitted and followed by the real client, and all links have TLS. The
+live runs are spread evenly over the recording. A call's added time includes any lateness of this process.
 
 Unless `--first-runs` is given, the gateway has already heard the ends of a few runs of each program.
 """
@@ -19,7 +19,8 @@ import gc
 import itertools
 import statistics
 import sys
-from collections import Counter
+import time
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import uvloop
@@ -33,6 +34,7 @@ from lookahead.core.config import Quota
 SLOTS_A_RUN = 6
 EARLIER_RUNS = 3
 OF_THE_STORE = "primary", "transactions", "log_bytes"
+NODES = {"gateway": "gateway", "relay": "relay", "primary": "primary", "runners": "runners, for sessions and links"}
 
 
 class Measured(Exception):
@@ -51,19 +53,19 @@ async def keep_running(crowd, runs, share, delay):
 
 async def totals(meter, crowd):
     """Return the totals so far, less what the store has spent on the rows that stand for other gateways."""
-    used = await asyncio.to_thread(meter.read) + crowd.counts
+    used = await asyncio.to_thread(meter.read) + crowd.counts + Counter(runners=time.thread_time())
     return used - Counter({name: used[f"mirror_{name}"] for name in OF_THE_STORE})
 
 
 async def measure(options, cluster, runs):
-    """Return what was used and done in the seconds that are timed."""
+    """Return what was used and done in the seconds that are timed, and the scripts' waits in them."""
     meter = await asyncio.to_thread(rig.Meter, cluster)
-    print(f"The gateway is process {meter.gateway.pid}.", file=sys.stderr)
+    print(f"The gateway is process {meter.gateway.pid}, and the relay {meter.relay.pid}.", file=sys.stderr)
     try:
         async with asyncio.TaskGroup() as tasks:
             crowd = Crowd(cluster, options.gateways, tasks)
             tasks.create_task(crowd.mirror(meter.conninfo, SLOTS_A_RUN * options.live))
-            await crowd.join(options.runners)
+            await crowd.join(options.runners, with_room=2 * options.live)
             for _ in range(0 if options.first_runs else EARLIER_RUNS):
                 await asyncio.gather(*(crowd.run(run.program, player.ending_of(run.events)) for run in runs))
             quiet = await totals(meter, crowd)
@@ -73,16 +75,17 @@ async def measure(options, cluster, runs):
                 tasks.create_task(keep_running(crowd, runs, share, share * options.warm_up / 3))
             await asyncio.sleep(options.warm_up)
             before = await totals(meter, crowd)
+            crowd.waits.clear()
             while crowd.counts["calls"] == before["calls"]:
                 await asyncio.sleep(options.seconds)
             used = await totals(meter, crowd) - before
             used["wrong"] = crowd.counts["wrong"]
-            for name in "gateway", *OF_THE_STORE:
+            for name in {*NODES, *OF_THE_STORE}:
                 used[f"idle_{name}"] = idle[name] / idle["seconds"] * used["seconds"]
             raise Measured
     except* Measured:
-        pass
-    return used
+        await crowd.close()
+    return used, crowd.waits
 
 
 def _without_streams(places):
@@ -97,18 +100,33 @@ def as_played(run, sim, is_printed):
     return run._replace(events=[event._replace(message=change(event.message)) for event in run.events])
 
 
-def report(used, runs):
+def added_seconds(waits, log):
+    """Return how much longer than its server each call took that was sent once, and only when it was needed."""
+    tries = defaultdict(list)
+    for entry in log:
+        tries[entry["run"], entry.get(player.KEY_FIELD)].append(entry)
+    return [
+        wait.answered_at - wait.asked_at - (sent[0]["end"] - sent[0]["start"])
+        for wait in waits
+        if len(sent := tries[wait.run, wait.key]) == 1 and sent[0]["start"] >= wait.asked_at
+    ]
+
+
+def report(used, added, runs):
     scripts = used["calls"] / statistics.mean(run.calls for run in runs)
     each = Counter({name: amount / scripts for name, amount in used.items()})
     print(f"{3600 / each['seconds']:,.0f} scripts an hour, on {used['gateway'] / used['seconds']:.2f} of a core. Each:")
-    for name in "gateway", "primary":
-        print(f"  {each[name]:8.3f} s of the {name}'s CPU, of which it takes {each[f'idle_{name}']:.3f} with no runs")
+    for name, whose in NODES.items():
+        print(f"  {each[name]:8.3f} s of CPU at the {whose}, of which {each[f'idle_{name}']:.3f} go with no runs")
     print(f"  {each['transactions']:8.0f} transactions that write, of which {each['idle_transactions']:.0f} likewise")
     print(f"  {each['log_bytes'] / 1e3:8.0f} KB of log, of which {each['idle_log_bytes'] / 1e3:.0f} likewise")
     print(f"  {each['parts']:8.0f} parts of answers")
-    print(f"  {each['sent_by_runners']:8.0f} requests that its runner sends")
     print(f"  {each['trail_waits']:8.0f} waits for its trail to be saved")
-    print(f"  {each['player']:8.3f} s of this process, which plays the runners and clients")
+    if len(added) > 1:
+        median, p99 = statistics.median(added), statistics.quantiles(added, n=100, method="inclusive")[-1]
+        print(
+            f"{len(added)} needed calls took {1e3 * median:.0f} ms longer than their server, and {1e3 * p99:.0f} at p99."
+        )
     if used["wrong"]:
         sys.exit(f"{used['wrong']} calls have failed, or runs been restarted")
 
@@ -140,11 +158,12 @@ def main():
     scale, runs = recording.read(options.file)
     quota = Quota(SLOTS_A_RUN * options.live * options.gateways, cancellable=options.cancellable)
     with rig.cluster_with_store(quota, runners=0) as cluster, rig.simulator(scale) as sim:
-        control.start(cluster, rig.GATEWAY)
+        control.start(cluster, rig.GATEWAY, rig.RELAY)
         runs = [as_played(run, sim, options.printed) for run in runs]
         gc.freeze()  # A collection of the recording would hold up every run.
-        used = uvloop.run(measure(options, cluster, runs))
-    report(used, runs)
+        used, waits = uvloop.run(measure(options, cluster, runs))
+        added = added_seconds(waits, sim.log())
+    report(used, added, runs)
 
 
 if __name__ == "__main__":

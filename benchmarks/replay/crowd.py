@@ -11,20 +11,24 @@ from contextlib import suppress
 import psutil
 import psycopg
 
+from lookahead.calls.holdings import Holdings
+from lookahead.calls.home import Home
 from lookahead.client.gateways import Gateways
 from lookahead.core import bundle, machine
 from lookahead.core.channel import connect
 from lookahead.core.job import Job
-from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Envelope, Hello, Revoke
-from lookahead.core.orders import Landed, Send, Steer, link_name
-from lookahead.runner.links import IDLE_BEATS, Link
-from lookahead.runner.sender import Line
+from lookahead.core.membership import Identity, grant
+from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Hello
+from lookahead.core.relaying import RelayRoll
+from lookahead.runner.links import IDLE_BEATS, Link, Links
+from lookahead.runner.outlets import Exits, Outlets
+from lookahead.runner.relays import RelayLinks
 from lookahead.upstream.client import Upstream
 from replay.player import Player
 from replay.rig import GATEWAY
 
 _FOLDER = bundle.serialise([])
-_TIME_LIMIT = 1000
+_TIME_LIMIT, _PLACES = 1000, 100
 _BUSY_LINKS = 5  # About so many of a runner's links have a run.
 _MIRROR_SECONDS = 0.4
 _MIRROR = """
@@ -42,16 +46,18 @@ class Crowd:
         """`gateways` counts the real one too. `tasks` is the group in which all that this does is to run."""
         self.counts = Counter()
         self._cluster, self._gateways, self._tasks = cluster, gateways, tasks
-        self._upstream = Upstream(may_muffle=False)
+        self.waits = []
+        self._upstream, self._tls, self._homes = Upstream(may_muffle=False, may_bind=False), cluster.client_tls(), []
         self._numbers = itertools.count()
         self._events = {}  # By run, until it is assigned.
 
-    async def join(self, runners):
+    async def join(self, runners, with_room):
+        """Connect so many runners. Only some have room for runs, and only those call the relay."""
         await asyncio.to_thread(
             Gateways(self._cluster).ask, "upload", bundle.hash_of(_FOLDER), bundle.compress(_FOLDER)
         )
         for first in range(0, runners, 50):
-            await asyncio.gather(*map(self._join, range(first, min(runners, first + 50))))
+            await asyncio.gather(*(self._join(n, n < with_room) for n in range(first, min(runners, first + 50))))
 
     async def run(self, program, events):
         """Submit a run with the real client, and follow it to its end."""
@@ -87,36 +93,68 @@ class Crowd:
                     self.counts["mirror_primary"] = sum(backend.cpu_times()[:2])
                 await asyncio.sleep(_MIRROR_SECONDS)
 
-    async def _join(self, number):
+    async def _join(self, number, has_room):
         node = self._cluster.node(GATEWAY)
-        channel = await connect(node.host, node.ports["channel"], self._cluster.secret, self._cluster.client_tls())
-        link = Link(channel, Line(link_name(f"disk{number}", "boot", 0), channel.send, self._upstream))
-        channel.send(Hello(f"runner{number}", machine.identity(), 100, "boot", cores_name=number, link=link.line.name))
-        channel.start(lambda message: self._hear(link, message))
-        self._tasks.create_task(self._beat(link))
+        membership = grant(self._cluster, Identity(f"runner{number}"))
+        runner = _Runner(membership, self._upstream, self._tasks, self._play, has_room)
+        self._homes.append(runner.home)
+        await runner.join(node.host, node.ports["channel"], self._tls, self._gateways)
 
-    async def _beat(self, link):
-        stride = max(1, math.ceil((self._gateways - _BUSY_LINKS) / IDLE_BEATS))
+    async def _play(self, player):
+        if (events := self._events.pop(player.assign.run, None)) is None:
+            self.counts["wrong"] += 1  # It has been restarted.
+        else:
+            await player.play(events, self.counts, self.waits)
+
+    async def close(self):
+        for home in self._homes:
+            await home.close()
+
+
+class _Runner:
+    """A runner's links and sessions, with nothing that starts a script."""
+
+    def __init__(self, membership, upstream, tasks, play, has_room):
+        self._membership, self._tasks, self._play, self._has_room = membership, tasks, play, has_room
+        self._links = Links(Holdings(f"disk-{membership.identity.name}", "boot"))
+        self.home = Home(self._links.holdings, upstream)
+
+    async def join(self, host, port, tls, gateways):
+        (identity, key, *_), links = self._membership, self._links
+        self._relays = RelayLinks(lambda: identity, lambda it: connect(it.host, it.port, it.key, tls, identity.mark))
+        self._exits = Exits(identity.name, self._relays, self.home.upstream, True)
+        channel = await connect(host, port, key, tls, identity.mark)
+        links.open.add(link := Link(channel, links.holdings.open()))
+        channel.send(
+            Hello(identity.name, machine.identity(), _PLACES, "boot", cores_name=id(self), link=link.slots.name)
+        )
+        channel.send(self._state(link))
+        channel.start(lambda message: links.receive(link, message) or self._hear(link, message))
+        self._tasks.create_task(self._beat(link, max(1, math.ceil((gateways - _BUSY_LINKS) / IDLE_BEATS))))
+        if self._has_room:
+            self._tasks.create_task(self._relays.serve())
+            await self._relays.await_link()
+
+    def _state(self, link):
+        return Beat(len(link.attempts) if self._has_room else _PLACES, load=random.random() / 10)
+
+    async def _beat(self, link, stride):
         await asyncio.sleep(random.random() * BEAT_SECONDS)
         while True:
-            link.beat(Beat(len(link.attempts), load=random.random() / 10), stride)
+            link.beat(self._state(link), stride)
             await asyncio.sleep(BEAT_SECONDS)
 
     def _hear(self, link, message):
-        kind, player = type(message), link.attempts.get(getattr(message, "run", None))
-        if kind is Envelope and player:
-            player.uplink.from_gateway(message.message)
-        elif kind is Send and player and player.uplink.carry_out(message, link.line):
-            self.counts["sent_by_runners"] += 1
-        elif kind is Send:
-            link.channel.send(Landed(message.number))
-        elif kind is Steer:
-            link.line.steer(message)
-        elif kind is Assign and message.run in self._events:
-            player = Player(message, link.channel.send, self._events.pop(message.run), self.counts)
-            link.attempts[message.run] = player
-            self._tasks.create_task(player.play())
-        elif kind is Assign:
-            self.counts["wrong"] += 1  # It has been restarted.
-        elif kind is Revoke and player:
-            link.attempts.pop(message.run).uplink.close()
+        if type(message) is RelayRoll:
+            self._relays.hear(link, message)
+        elif type(message) is Assign:
+            player = Player(self.home, message, link.channel.send, self._links.deliver, {}, (), link.slots.name)
+            session, ticket = player.stay.session, self._links.tickets.for_script(message.run, message.epoch)
+            session.outlet = Outlets(self._exits, ticket, session.recorder, session.line)
+            self._links.hold(link, player)
+            self._tasks.create_task(self._attend(player, link))
+
+    async def _attend(self, player, link):
+        await self._play(player)
+        self._links.ended(player, link)
+        await player.see_out()

@@ -1,4 +1,4 @@
-"""Plays one recorded run through a runner's real uplink, against the simulator.
+"""Plays one recorded run through a runner's real session, against the simulator.
 
 It waits for each answer and each commit that the script waited for, and its plans keep their places between its calls.
 """
@@ -8,16 +8,26 @@ import re
 import time
 from collections import defaultdict
 from contextlib import suppress
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from lookahead.core.messages import Arrived, Exit, Kept, Need, Output, Plan, Trail, TrailKept
 from lookahead.core.nodes import Resting, Usage
+from lookahead.runner.attempt import Attempt
 from lookahead.runner.habits import Habits
-from lookahead.runner.leeway import Leeway
-from lookahead.runner.uplink import Uplink
 from replay.recording import Event, is_call
 
 _ORIGIN = re.compile(r"(https?)://([^:/]+):[0-9]+")
+KEY_HEADER, KEY_FIELD = "x-stamp", "stamp"  # The simulator logs that header under this name.
+
+
+class Wait(NamedTuple):
+    """A script's wait for a call. The times are Unix times."""
+
+    run: str
+    key: str
+    asked_at: float
+    answered_at: float
 
 
 class _NoHabits(Habits):
@@ -28,11 +38,11 @@ class _NoHabits(Habits):
 
 
 def with_requests(message, change):
-    """Return the message with `change` applied to each of its requests."""
+    """Return the message with `change` applied to the key and the request of each of its calls."""
     if type(message) is Plan:
         return message._replace(add=tuple(with_requests(guess, change) for guess in message.add))
     request = getattr(message, "request", None)
-    return message._replace(request=change(request)) if request else message
+    return message._replace(request=change(message.key, request)) if request else message
 
 
 def with_places(message, change):
@@ -49,7 +59,7 @@ def aimed_at(sim):
     def turn_text(text):
         return _ORIGIN.sub(lambda found: f"{found[1]}://{found[2]}:{ports[found[1]]}", text, count=1)
 
-    def turn_request(request):
+    def turn_request(_, request):
         trust = request.trust._replace(roots=tls["certificate"]) if request.url.startswith("https") else request.trust
         return request._replace(url=turn_text(request.url), trust=trust)
 
@@ -88,46 +98,56 @@ def from_middle(events, start):
     return [*(Event(at, message) for message in summary), *going_on, *events[first + 1 :]]
 
 
-class Player:
-    def __init__(self, assign, send, events, counts):
-        self.uplink = Uplink(assign, send, self._hear)
-        self.uplink._habits, self.uplink._leeway = _NoHabits(), Leeway(time.monotonic() - events[0].at)
-        self._events, self._counts, self._key = events, counts, f"Bearer {assign.run}"
-        self._last_parts = {}
-        self._saved = defaultdict(asyncio.Event)  # By a call's key, or by a length of the trail.
+class Player(Attempt):
+    """A runner's real attempt, in which the recording stands for the script and its agent."""
 
-    async def play(self):
-        zero, call = time.monotonic() - self._events[0].at, None
-        for event in self._events:
+    async def play(self, events, counts, waits):
+        """Play these events, and add to the `counts` and the `waits`."""
+        self.uplink._habits, self._agent = _NoHabits(), (ears := _Ears(counts))
+        zero, call, asked_at = time.monotonic() - events[0].at, None, 0.0
+        for event in events:
             at, message, _ = event
             if call and (at >= call.answered_at or type(message) in (Need, Exit)):
-                await self._saved[call.message.key].wait()
-                self._counts["calls"] += 1
+                await ears.saved[key := call.message.key].wait()
+                counts["calls"] += 1
+                waits.append(Wait(self.assign.run, key, asked_at, ears.saved_at[key]))
                 zero, call = time.monotonic() - min(at, call.answered_at), None
             if (seconds := zero + at - time.monotonic()) > 0.001:
                 with suppress(TimeoutError):  # The answer may come sooner than it did.
                     async with asyncio.timeout(seconds):
-                        await (self._saved[call.message.key] if call else asyncio.Event()).wait()
-            self._say(with_requests(message, self._with_own_key))
+                        await (ears.saved[call.message.key] if call else asyncio.Event()).wait()
             if is_call(message):
-                call = event
-            elif type(message) is Trail and message.awaited:
-                await self._saved[message.first + len(message.entries)].wait()
-                self._counts["trail_waits"] += 1
+                call, asked_at = event, time.time()
+            self._say(with_requests(message, self._with_own_names))
+            if type(message) is Trail and message.awaited:
+                await ears.saved[message.first + len(message.entries)].wait()
+                counts["trail_waits"] += 1
 
     def _say(self, message):
-        if type(message) is Plan:
-            self.uplink.from_shadow(message)
-        elif type(message) is Resting:
-            self.uplink.tell(message)
+        if type(message) in (Resting, Usage):
+            self.line.tell(message)
+        elif type(message) is Exit:
+            self._agent = None
+            self._conclude(message)
         else:
-            self.uplink.from_script(message)
+            self._to_session(message)
 
-    def _with_own_key(self, request):
-        headers = ((name, self._key if name.lower() == "authorization" else value) for name, value in request.headers)
-        return request._replace(headers=tuple(headers))
+    def _with_own_names(self, key, request):
+        """The simulator's log then names the run and the call."""
+        own = {"authorization": f"Bearer {self.assign.run}", KEY_HEADER: key}
+        headers = (header for header in request.headers if header[0].lower() not in own)
+        return request._replace(headers=(*headers, *own.items()))
 
-    def _hear(self, message):
+
+class _Ears:
+    """Hears what a session tells its agent."""
+
+    def __init__(self, counts):
+        self.saved = defaultdict(asyncio.Event)  # By a call's key, or by a length of the trail.
+        self.saved_at = {}
+        self._counts, self._last_parts = counts, {}
+
+    def from_gateway(self, message):
         if type(message) is Arrived:
             part = message.part
             self._counts["parts"] += 1
@@ -135,6 +155,7 @@ class Player:
             if part.last:
                 self._last_parts[part.key] = part.number
         elif type(message) is Kept and self._last_parts.get(message.key) == message.number:
-            self._saved[message.key].set()
+            self.saved[message.key].set()
+            self.saved_at[message.key] = time.time()
         elif type(message) is TrailKept:
-            self._saved[message.length].set()
+            self.saved[message.length].set()

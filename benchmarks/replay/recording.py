@@ -1,12 +1,16 @@
 """Runs the workloads on a real cluster, checks their answers, and keeps what each run's agent has said."""
 
+import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 from collections import defaultdict
 from pathlib import Path
 from typing import Any, NamedTuple
+
+import psutil
 
 from lookahead.bench import TOOLS, WORKLOADS, load, scripts_in
 from lookahead.bench.arrivals import Arrival
@@ -14,12 +18,11 @@ from lookahead.bench.campaign import _realistic_env
 from lookahead.cluster import control
 from lookahead.core import wire
 from lookahead.core.config import Quota
-from lookahead.core.handover import Sync
 from lookahead.core.messages import Kept, Need
-from lookahead.core.nodes import GoAhead
 from replay import rig, tap
 
 VERSION = 1
+_RUNNER = "runner1"
 _ARRIVAL_SECONDS = 2.0
 _SLOTS_A_RUN = 8
 _TIME_LIMIT = 1000
@@ -55,23 +58,24 @@ def record(path, workloads, copies, scale):
     if unknown := set(workloads) - {Path(name).stem for name in chosen}:
         sys.exit(f"there is no workload {unknown.pop()!r}")
     random.Random(0).shuffle(chosen)
-    with rig.cluster_with_store(Quota(_SLOTS_A_RUN * len(chosen)), runners=3) as cluster, rig.simulator(scale) as sim:
+    with rig.cluster_with_store(Quota(_SLOTS_A_RUN * len(chosen)), runners=1) as cluster, rig.simulator(scale) as sim:
         scripts = Path(shutil.copytree(WORKLOADS, Path(cluster.folder).with_name("scripts")))
         shutil.copy(TOOLS, scripts)
         notes = scripts.with_name("notes")
-        with open(control.log_file(cluster, cluster.node(rig.GATEWAY)), "w") as log:
-            command = [sys.executable, "-m", tap.__name__, cluster.path, notes]
-            gateway = subprocess.Popen(command, cwd=Path(__file__).parents[1], stderr=log, start_new_session=True)
+        control.start(cluster, rig.GATEWAY, rig.RELAY)
+        with open(control.log_file(cluster, cluster.node(_RUNNER)), "w") as log:
+            command = [sys.executable, "-m", tap.__name__, cluster.path, _RUNNER, notes]
+            runner = subprocess.Popen(command, cwd=Path(__file__).parents[1], stderr=log, start_new_session=True)
         try:
-            control.wait(cluster, rig.GATEWAY)
-            control.start(cluster, *(node.name for node in cluster.of_role("runner")))
             arrivals = [Arrival(n * _ARRIVAL_SECONDS * scale, scripts / it, f"task{n}") for n, it in enumerate(chosen)]
             _, outcomes = load.drive(
                 load.Load(cluster.path, [sim.url], [_realistic_env(sim)], 0, 1, _TIME_LIMIT), arrivals
             )
+            seconds = sum(psutil.Process(runner.pid).cpu_times()[:2]) / len(chosen)
         finally:
-            gateway.kill()
-            gateway.wait()
+            os.killpg(runner.pid, signal.SIGKILL)
+            runner.wait()
+        print(f"A real script cost its runner's node process {seconds:.2f} s, with its agent and this recording.")
         if faults := [it.faults or "it was restarted" for it in outcomes if it.faults or it.attempts != 1]:
             sys.exit(f"a real run has gone wrong: {faults[0]}")
         events = _events_by_run(tap.notes_in(notes))
@@ -92,7 +96,7 @@ def _events_by_run(notes):
     for run, at, message in notes:
         if type(message) is Kept:
             saved_at[run, message.key] = at
-        elif type(message) not in (GoAhead, Sync):  # An uplink says these by itself.
+        else:
             said[run].append((at, message))
 
     def events_of(run):

@@ -1,4 +1,4 @@
-"""The cluster and the simulator of a recording or a replay, and what its gateway and its store have used."""
+"""The cluster and the simulator of a recording or a replay, and what its gateway, relay and store have used."""
 
 import os
 import tempfile
@@ -15,7 +15,7 @@ from lookahead.cluster import control, layout
 from lookahead.cluster.node import pid_of
 from lookahead.sim.process import Simulator
 
-GATEWAY = "gateway1"
+GATEWAY, RELAY = "gateway1", "relay1"
 _STORE_FIGURES = """
     SELECT (pg_current_wal_lsn() - '0/0')::bigint, pg_snapshot_xmax(pg_current_snapshot())::text::bigint
 """
@@ -28,7 +28,7 @@ def simulator(scale):
 
 @contextmanager
 def cluster_with_store(quota, runners):
-    """Yield the settings of a new cluster with TLS and one gateway, of which only the store has been started."""
+    """Yield the settings of a new cluster with TLS, one gateway and one relay, of which only the store has been started."""
     with tempfile.TemporaryDirectory(prefix="lookahead-replay-") as folder:
         os.chmod(folder, 0o711)  # Under root, the store runs as another user.
         cluster = layout.create(Path(folder, "cluster"), runners=runners, gateways=1, quotas={"model": quota}, tls=True)
@@ -44,6 +44,7 @@ class Meter:
         primary = cluster.node(next(node["name"] for node in control.ps(cluster) if node["primary"]))
         self.conninfo = cluster.conninfo(primary)
         self.gateway = psutil.Process(pid_of(cluster, cluster.node(GATEWAY)))
+        self.relay = psutil.Process(pid_of(cluster, cluster.node(RELAY)))
         below = psutil.Process(pid_of(cluster, primary)).children(recursive=True)
         self._postmaster = next(it for it in below if it.name() == "postgres" != it.parent().name())
 
@@ -58,8 +59,8 @@ class Meter:
         return Counter(
             seconds=time.monotonic(),
             gateway=sum(self.gateway.cpu_times()[:2]),
+            relay=sum(self.relay.cpu_times()[:2]),
             primary=primary,
-            player=time.process_time(),
             transactions=transactions,
             log_bytes=log_bytes,
         )

@@ -1,36 +1,50 @@
-"""Runs a cluster's gateway, and writes down what it hears of each run, and when it has saved each answer.
+"""Runs a cluster's runner, and writes down what each run's session hears, and when it has saved each answer.
 
-python -m replay.tap CLUSTER FILE
+python -m replay.tap CLUSTER RUNNER FILE
 """
 
+import os
 import pickle
 import sys
 import time
 
-from lookahead.cluster import node
 from lookahead.core import config, wire
 from lookahead.core.messages import Kept
-from lookahead.gateway.runs.attempt import Attempt
-from lookahead.web.app import mounter
-from replay.rig import GATEWAY
+from lookahead.core.nodes import Resting, Usage
+from lookahead.runner import node
+from lookahead.runner.attempt import Attempt
+from lookahead.runner.crew import Crew
+from lookahead.runner.setup import setup_from
+from lookahead.runner.stay import Stay
 
 
 def tap(file):
-    hear, send = Attempt.hear, Attempt._send
+    receive, from_session, leg_of = Stay.receive, Stay._from_session, Attempt._leg
 
-    def note(attempt, message):
-        file.write(pickle.dumps((attempt.session.run, time.monotonic(), wire.pack(message))))
+    def note(run, message):
+        file.write(pickle.dumps((run, time.monotonic(), wire.pack(message))))
 
-    def hear_and_note(attempt, epoch, message):
-        note(attempt, message)
-        hear(attempt, epoch, message)
+    def receive_and_note(stay, message):
+        note(stay.session.run, message)
+        receive(stay, message)
 
-    def send_and_note(attempt, message):
+    def pass_on_and_note(stay, message):
         if type(message) is Kept:
-            note(attempt, message)
-        send(attempt, message)
+            note(stay.session.run, message)
+        from_session(stay, message)
 
-    Attempt.hear, Attempt._send = hear_and_note, send_and_note
+    def tapped_leg(attempt):
+        def tell_and_note(message):
+            if type(message) in (Usage, Resting):
+                note(attempt.assign.run, message)
+            tell(message)
+
+        leg = leg_of(attempt)
+        tell, leg.tell = leg.tell, tell_and_note
+        return leg
+
+    Stay.receive, Stay._from_session, Attempt._leg = receive_and_note, pass_on_and_note, tapped_leg
+    Crew.tend = lambda *_: None  # Its other processes would not be tapped.
 
 
 def notes_in(path):
@@ -43,7 +57,8 @@ def notes_in(path):
 
 if __name__ == "__main__":
     cluster = config.load(sys.argv[1])
-    gateway = cluster.node(GATEWAY)
-    with open(sys.argv[2], "wb", buffering=0) as notes:
+    runner = cluster.node(sys.argv[2])
+    os.makedirs(runner.data, 0o700, exist_ok=True)
+    with open(sys.argv[3], "wb", buffering=0) as notes:
         tap(notes)
-        node.run(cluster, gateway, mounter(cluster, gateway))
+        node.main(setup_from(cluster, runner))
