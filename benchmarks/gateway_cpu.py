@@ -124,9 +124,7 @@ def report(used, added, runs):
     print(f"  {each['trail_waits']:8.0f} waits for its trail to be saved")
     if len(added) > 1:
         median, p99 = statistics.median(added), statistics.quantiles(added, n=100, method="inclusive")[-1]
-        print(
-            f"{len(added)} needed calls took {1e3 * median:.0f} ms longer than their server, and {1e3 * p99:.0f} at p99."
-        )
+        print(f"{len(added)} needed calls outlasted their server by {1e3 * median:.0f} ms, or {1e3 * p99:.0f} at p99.")
     if used["wrong"]:
         sys.exit(f"{used['wrong']} calls have failed, or runs been restarted")
 

@@ -28,7 +28,7 @@ def simulator(scale):
 
 @contextmanager
 def cluster_with_store(quota, runners):
-    """Yield the settings of a new cluster with TLS, one gateway and one relay, of which only the store has been started."""
+    """Yield the settings of a new cluster with TLS, one gateway and one relay. Only its store has been started."""
     with tempfile.TemporaryDirectory(prefix="lookahead-replay-") as folder:
         os.chmod(folder, 0o711)  # Under root, the store runs as another user.
         cluster = layout.create(Path(folder, "cluster"), runners=runners, gateways=1, quotas={"model": quota}, tls=True)

@@ -1,6 +1,7 @@
 """Imports run one way."""
 
 import ast
+import gc
 import graphlib
 from pathlib import Path
 
@@ -26,6 +27,14 @@ LAYERS = [
 ]
 RANK = {folder: rank for rank, layer in enumerate(LAYERS) for folder in layer.split()}
 ROOT = Path(lookahead.__file__).parent
+
+
+@pytest.fixture(autouse=True)
+def no_collections():
+    """A finaliser that fails has its traceback parsed, and Python 3.11 cannot begin one parse within another."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 def imported_folders(path):
