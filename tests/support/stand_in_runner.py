@@ -1,11 +1,13 @@
 """Real gateway processes, and real runners in the test's process, whose scripts the test plays by hand."""
 
 import asyncio
+import copy
 import json
 import subprocess
 import sys
 from contextlib import suppress
 from functools import partial
+from types import SimpleNamespace
 from unittest import mock
 from unittest.mock import AsyncMock, Mock
 
@@ -155,13 +157,14 @@ class StandInRunner(node.Runner):
             mock.patch.multiple(node, Workshop=lambda _: workshop, Pulse=Mock()),
             mock.patch.object(node.machine, "folder_name", lambda _: name),
         ):
-            super().__init__(setup_from(cluster, listed), None)
+            super().__init__(setup_from(cluster, listed)._replace(neighbours=1), None)
         self.name, self.keeps_scripts, self.messages, self.channels = name, keeps_scripts, [], {}
         self._assigned, self._wires, self._held = assigned, [], None
         self._lag = AsyncMock(seconds=0.0, to_report=0.0)
         self._links.check = partial(self.unless_silent, self._links.check, keep=False)
-        self._roster.connect_relay = partial(self._connect, self._roster.connect_relay)
+        self._relays._connect = partial(self._connect, self._roster.connect_relay)
         self._tasks = [asyncio.create_task(self.serve())]
+        self._tasks[0].add_done_callback(lambda task: task.cancelled() or task.result())
 
     @property
     def silent(self):
@@ -205,6 +208,14 @@ class StandInRunner(node.Runner):
 
         with mock.patch.object(node, "Attempt", start):
             super()._accept(link, assign)
+        if (started := link.attempts.get(assign.run)) and started.stay:
+            exits = started.stay.session.outlet._exits = copy.copy(self._exits)
+            exits.relays = SimpleNamespace(choose=partial(self._relay_of, started), await_link=lambda: asyncio.sleep(0.05))
+
+    def _relay_of(self, attempt, _):
+        """The relay in the attempt's own gateway, so that a test knows which process sends a call."""
+        links = (link for link in self._relays._links.values() if link.is_open)
+        return next((link for link in links if link.address.name == attempt.gateway), None)
 
     def _forget(self, attempt, link):
         if not self._tasks[0].cancelling():
