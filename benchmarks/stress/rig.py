@@ -32,6 +32,7 @@ from pathlib import Path
 import psutil
 import psycopg
 import uvloop
+from lookahead.runner.sender import Sender
 
 from lookahead import Client
 from lookahead.chaos.controls import Operator
@@ -50,7 +51,6 @@ from lookahead.gateway.members.ownership import Watch
 from lookahead.process import proc
 from lookahead.record import trail
 from lookahead.runner.links import Link, Links
-from lookahead.runner.sender import Sender
 from lookahead.runner.uplink import Uplink
 from lookahead.sim.tls import self_signed
 from lookahead.store.members import Member

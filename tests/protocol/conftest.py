@@ -27,11 +27,11 @@ async def start_rig(tmp_path, replicas, database):
     """Starts gateways and one runner. No gateway may have hit an error by the end of the test."""
     rigs = []
 
-    async def start(gateways=1, patch="", capacity=1000, **settings):
+    async def start(gateways=1, patch="", capacity=1000, keeps_scripts=False, **settings):
         rigs.append(rig := Rig(tmp_path, replicas.conninfo(database), gateways, **settings))
         for name in rig.names:
             rig.start(name, patch)
-        await rig.add_runner(capacity)
+        await rig.add_runner(capacity, keeps_scripts=keeps_scripts)
         await rig.upload()
         return rig
 

@@ -18,7 +18,7 @@ from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.messages import Call, Head, Need, Output, Park, Part, Trail
 from lookahead.core.nodes import Outcome, OutcomeKept
 
-IMPATIENT = "outcomes.PATIENCE_SECONDS = 0"
+IMPATIENT = "outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0"
 
 
 def running(sim):

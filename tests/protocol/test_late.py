@@ -11,6 +11,7 @@ from support.waiting import until
 
 from lookahead.calls.saver import Saver
 from lookahead.calls.saving import Save
+from lookahead.core import relaying
 from lookahead.core.api import Conflict, UnknownRun
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import ALONE, Call, Exit, Head, Need, Park, Part, Request, Trail
@@ -271,13 +272,14 @@ async def test_a_deposed_gateways_broken_connection_is_no_outcome(start_rig, ser
     await until(lambda: server.peers)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     answer = ask(await rig.next_attempt(), server)
+    await asyncio.sleep(relaying.LOST_SECONDS + 1)  # A shorter pause breaks no connection.
     server.peers[0][1].transport.abort()
     rig.processes["gateway1"].send_signal(signal.SIGCONT)
     assert type(await answer) is Park and len(server.peers) == 1
 
 
 async def test_an_idempotent_request_is_not_repeated_while_its_sender_is_only_silent(start_rig, server):
-    rig = await start_rig(2, patch="outcomes.PATIENCE_SECONDS = 0")
+    rig = await start_rig(2, patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0")
     server.need = server.need._replace(may_repeat=True)
     ask(await rig.begin("run"), server)
     await until(lambda: server.peers)
@@ -286,7 +288,7 @@ async def test_an_idempotent_request_is_not_repeated_while_its_sender_is_only_si
 
 
 async def test_a_step_whose_earlier_script_stays_silent_parks_and_can_be_settled_by_force(start_rig):
-    rig = await start_rig(patch="outcomes.PATIENCE_SECONDS = 0")
+    rig = await start_rig(patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0")
     first = await rig.begin("run")
     first.send(Trail(0, (b"entry",)))
     await rig.add_runner()
@@ -309,7 +311,9 @@ async def test_a_run_with_a_call_in_flight_starts_again_as_soon_as_a_runner_has_
         await asyncio.sleep(0.1)
     await asyncio.sleep(1)
     await rig.add_runner()
-    assert (await rig.next_attempt()).assign.epoch == 2
+    answer = ask(await rig.next_attempt(), server)
+    server.peers[0][1].write(b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\npaid")
+    assert await answer == b"paid" and len(server.peers) == 1
 
 
 async def begin_stream(rig, server):
@@ -329,17 +333,14 @@ async def test_a_stream_that_a_script_leaves_open_ends_with_it(start_rig, server
 
 @pytest.mark.parametrize("ends", [True, False])
 async def test_a_draining_gateway_serves_a_stream_and_yet_ends(start_rig, server, ends):
-    patch = "from lookahead.gateway.runs import attempt; attempt.FINISH_SECONDS = attempt.NEWS_SECONDS = 0"
-    rig = await start_rig(2, patch=patch + ("" if ends else "; attempt.LAST_SECONDS = 1"))
-    attempt, _ = await begin_stream(rig, server)
+    patch = "" if ends else "from lookahead.relay import node as relay; relay.DRAIN_SECONDS = 1"
+    rig = await start_rig(2, patch=patch, keeps_scripts=True, longest_call_seconds=1)
+    attempt, answer = await begin_stream(rig, server)
     rig.processes["gateway1"].terminate()
+    await until(lambda: attempt.epoch == 2)
     if ends:
-        while "draining" not in [node["state"] for node in await rig.ask("nodes", "gateway", at="gateway2")]:
-            await asyncio.sleep(0.1)
-        server.peers[0][1].write(b"1\r\nb\r\n")
-        await until(lambda: attempt._parts[server.need.key][-1].data == b"b")
-        server.peers[0][1].write(b"0\r\n\r\n")
-    assert (await rig.next_attempt()).gateway == "gateway2"
+        server.peers[0][1].write(b"1\r\nb\r\n0\r\n\r\n")
+        assert await answer == b"ab"
     assert await asyncio.to_thread(rig.processes["gateway1"].wait, 100) == 0
 
 

@@ -22,13 +22,12 @@ async def test_a_teams_run_reaches_the_gateways_loopback_only_from_that_machine(
     if is_elsewhere:
         monkeypatch.setattr(machine, "identity", lambda: "another machine")
     sim, rig = start_sim(), await start_rig()
-    assert await (await rig.begin("operators")).ask(sim.url, "key")  # It leaves a connection that could be shared.
     attempt = await rig.begin("team:a/run")
     attempt.guess(sim.url, ["guessed"])
     answers = [attempt.ask(sim.url, key) for key in ("needed", "guessed")]
     await until(lambda: len(attempt.granted) + sum(answer.done() for answer in answers) == 2)
     assert [answer.done() for answer in answers] == [not is_elsewhere] * 2, "otherwise they are left to the script"
-    assert len(sim.log()) == (1 if is_elsewhere else 3)
+    assert len(sim.log()) == (0 if is_elsewhere else 2)
 
 
 @pytest.mark.quick

@@ -4,6 +4,7 @@ import asyncio
 import socket
 
 import pytest
+from lookahead.runner.sender import Sender
 from support.attempts import MemoryStore
 from support.waiting import until
 
@@ -14,7 +15,6 @@ from lookahead.core.messages import Arrived, Call, Need, Request
 from lookahead.core.orders import READ_ON, Came, Landed, Overran, Send, Steer
 from lookahead.dialects.streaming import place_of
 from lookahead.runner.leeway import Leeway
-from lookahead.runner.sender import Sender
 
 ORDER = Send(7, "run", 1, "key", "model", is_early=False, drain_seconds=0.0, patience=None)
 

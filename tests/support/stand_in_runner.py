@@ -30,7 +30,7 @@ import sys
 from lookahead.core import config
 from lookahead.gateway import node
 from lookahead.relay.node import within
-from lookahead.gateway.runs import outcomes
+from lookahead.gateway.runs import outcomes, salvage
 {}
 cluster = config.load(sys.argv[1])
 node.main(cluster, sys.argv[2], None, lambda: within(cluster, cluster.node(sys.argv[2])))
@@ -210,7 +210,9 @@ class StandInRunner(node.Runner):
             super()._accept(link, assign)
         if (started := link.attempts.get(assign.run)) and started.stay:
             exits = started.stay.session.outlet._exits = copy.copy(self._exits)
-            exits.relays = SimpleNamespace(choose=partial(self._relay_of, started), await_link=lambda: asyncio.sleep(0.05))
+            exits.relays = SimpleNamespace(
+                choose=partial(self._relay_of, started), await_link=lambda: asyncio.sleep(0.05)
+            )
 
     def _relay_of(self, attempt, _):
         """The relay in the attempt's own gateway, so that a test knows which process sends a call."""
