@@ -58,7 +58,7 @@ def test_calls_count_once_after_a_cancel_and_after_their_gateway_was_paused(star
     wait_until(lambda: counted()[0] == 2, 60)
 
 
-def test_a_stream_that_would_die_with_its_gateway_counts_before_its_end_and_once(start_cluster, start_sim, scripts):
+def test_a_stream_that_a_relay_sends_is_listed_before_its_end_and_counts_once(start_cluster, start_sim, scripts):
     cluster, sim = start_cluster("--runners=1", "--gateways=1"), start_sim()
     streamed = ASK.replace('"small",', '"small", "stream": True, "stream_options": {"include_usage": True},')
     streamed = streamed.replace("json.load(", "list(").replace('["usage"]["total_tokens"]', "")
@@ -67,12 +67,16 @@ def test_a_stream_that_would_die_with_its_gateway_counts_before_its_end_and_once
     def counted():
         return [(row["calls"], row["estimated_tokens"] > 0) for row in client.usage()["usage"]]
 
+    def is_listed():
+        with primary(load(cluster.config)) as store:
+            return store.execute("SELECT FROM lookahead.open_tries").fetchall()
+
     sim.script(["hold"])
     run = client.submit(scripts.write(streamed), env=sim.env("held"))
-    wait_until(lambda: sim.log("held") and counted() == [(1, True)], 60)
+    wait_until(lambda: sim.log("held") and is_listed(), 60)
     sim.release()
     assert client.wait(run).code == 0
-    wait_until(lambda: counted() == [(1, False)], 60)
+    wait_until(lambda: counted() == [(1, False)] and not is_listed(), 60)
 
 
 def test_a_call_counts_once_though_its_gateway_and_its_runner_are_lost_together(start_cluster, start_sim, scripts):

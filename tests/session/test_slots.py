@@ -291,12 +291,16 @@ def test_a_timeout_is_no_result_if_its_runner_was_cut_off(gap, expected):
     assert play(scenario, SlowOnce()) == expected
 
 
-@pytest.mark.parametrize("fault", ["none", "move", "break"])
+@pytest.mark.parametrize("fault", ["none", "move", "break", "stall"])
 def test_a_try_that_two_gateways_may_charge_is_charged_by_one_name(fault):
     async def scenario(fleet):
         tills = [till_for(script := fleet.script("run"))]
         need(script, "key")
         await asyncio.sleep(0.5)
+        if fault == "stall":  # Its end is sent, and never arrives.
+            await asyncio.sleep(1.4)
+            script.connection.hold(True)
+            await asyncio.sleep(0.5)
         if fault != "none":
             script.connection.release() if fault == "move" else script.connection.cut()
             await asyncio.sleep(5 * (fault == "break"))  # It ends while the script has no gateway.
@@ -311,7 +315,7 @@ def test_a_try_that_two_gateways_may_charge_is_charged_by_one_name(fault):
     unnamed, named = play(scenario, Provider(latency=(2, 2)), Limit(4), gateways=2)
     assert unnamed == ([1] if fault == "none" else [0, 0])
     assert len({row["try"] for row in named}) == (fault != "none")
-    assert [row["is_whole"] for row in named] == {"none": [], "move": [True, True], "break": [False, True]}[fault]
+    assert [row["is_whole"] for row in named] == {"none": [], "move": [True, True]}.get(fault, [False, True])
 
 
 def test_no_word_of_a_runners_gives_it_more_than_the_quota_or_money_back():

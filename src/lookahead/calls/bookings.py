@@ -152,7 +152,6 @@ class End(NamedTuple):
     is_stream: bool = False  # It has begun as one, with the status of a success.
     is_whole_stream: bool = False
     bill: Bill | None = None
-    is_shared: bool = False  # Another gateway may be told of this end too.
 
 
 # From the session, about its run.
@@ -340,6 +339,13 @@ class Promoted(NamedTuple):
     """No relay will be told to hang up on this try any more."""
 
     number: int
+
+
+@record
+class Billed(NamedTuple):
+    """A question, whose answer promises that no other gateway will be told of the `End`s of these tries."""
+
+    numbers: tuple[int, ...]
 
 
 @record

@@ -63,7 +63,7 @@ class Claimant(Protocol):
     def seat_to_await(self, quota: str) -> asyncio.Future[None] | None: ...
     def take_seat_wait(self, quota: str) -> tuple[float, bool]: ...
     def next_word(self) -> asyncio.Future[None]: ...
-    def forget(self, claim: Claim) -> None: ...
+    def forget(self, claim: Claim, bill: Bill | None) -> None: ...
 
 
 class Claim:
@@ -360,9 +360,7 @@ class Claim:
         self._providers.prefixes.release(self, is_warm=is_leader_read)
         if self.place.server:
             self.place.server.users -= 1
-        if self._claimant.purse:
-            self._claimant.purse.close(self, end.bill if was_sent else None, end.is_shared or bool(self.ask.adopts))
-        self._claimant.forget(self)
+        self._claimant.forget(self, end.bill if was_sent else None)
 
     def _enter_end(self, end: End) -> None:
         place, is_answered = self.place, end.tokens is not None
@@ -411,7 +409,7 @@ class Claim:
         return max(self._providers.longest_call, 1.5 * self._gate.quota.longest.at(self._now()))
 
     def write_off(self) -> None:
-        """End a try of which no `End` will come. Another gateway may be told its bill."""
+        """End a try of which no `End` will come. It is charged at its likely size."""
         bill = Bill(self.quote.likely, self.quote.model) if self.quote and self.is_granted else None
         may_go_on = self.ask.where.is_by_node and not self._gate.quota.limit.cancellable
-        self.end(End(self.number, self.is_granted, may_go_on=may_go_on, bill=bill, is_shared=True))
+        self.end(End(self.number, self.is_granted, may_go_on=may_go_on, bill=bill))

@@ -15,7 +15,7 @@ from typing import Any
 
 from lookahead.calls import bookings
 from lookahead.calls.blame import Blame
-from lookahead.calls.bookings import Ask, Consult, End, Quote, Reached, Scene, Signs
+from lookahead.calls.bookings import Ask, Bill, Consult, End, Quote, Reached, Scene, Signs
 from lookahead.calls.claim import Claim
 from lookahead.calls.hosts import Stamp
 from lookahead.calls.line import Line
@@ -29,6 +29,7 @@ from lookahead.quota.rates import Charge
 _SEAT_SECONDS = 0.1  # A seat that comes sooner was only a message away.
 _SEAT_PATIENCE = 0.25  # One that comes later waits for a guess to end, and the run starts without it.
 _NEWCOMER_PATIENCE = 5.0  # For so long, a new run's calls then leave the seats of live scripts alone.
+_BILLING_SECONDS = 2.0
 _FEW_QUOTAS = 3  # Among more, a new run has a seat only in those that its program tends to use.
 _MOST_CLAIMS, _MOST_CHARGES, _MOST_ITEMS = 1 << 17, 4096, 64
 _MOST_TOKENS, _MOST_SECONDS = 10**12, 10**9
@@ -90,7 +91,9 @@ class Claims:
         self._seating: dict[str, asyncio.Task[None]] = {}
         self._unjoined: set[str] = set()  # Quotas in which it takes a seat only with its first call.
         self._used_quotas: set[str] = set()
-        self._has_seats = True
+        self._billed: dict[Claim, Bill | None] = {}  # Ended, as the runner has yet to hear. With any bill that waits.
+        self._billing: asyncio.Task[None] | None = None
+        self._has_seats, self._has_run_ended = True, False
         self.on_empty: Callable[[], None] | None = None  # Called when its last claim has ended.
         providers.attend(self)
         line.on(Ask, self._on_ask)
@@ -180,11 +183,14 @@ class Claims:
             for gate in self.providers.gates.values():
                 gate.join(self.run, self.owner)
 
-    def close(self) -> None:
+    def close(self, has_run_ended: bool = False) -> None:
         """Give up the run's seats and all claims that wait. Slots stay taken until their tries end."""
         if self.is_closed:
             return
-        self.is_closed = True
+        self.is_closed, self._has_run_ended = True, has_run_ended
+        if self._billing:
+            self._billing.cancel()
+        self._charge_waiting(list(self._billed), is_shared=not has_run_ended)
         self._count_script(-1)
         for claim in list(self._claims.values()):
             if not claim.is_granted:
@@ -220,8 +226,9 @@ class Claims:
         self._muted.append(turn := asyncio.get_running_loop().create_future())
         return turn
 
-    def forget(self, claim: Claim) -> None:
+    def forget(self, claim: Claim, bill: Bill | None) -> None:
         del self._claims[claim.number]
+        self._charge(claim, bill)
         self.providers.couriers.ended(self.link, claim)
         if claim.charge and claim.is_guess and not self.is_closed:
             self._charges[claim.number] = claim.charge
@@ -229,6 +236,36 @@ class Claims:
                 del self._charges[next(iter(self._charges))]
         if self.on_empty and not self._claims:
             self.on_empty()
+
+    # Charging.
+
+    def _charge(self, claim: Claim, bill: Bill | None) -> None:
+        """Charge a try that has ended, now or once it is known that no other gateway will.
+
+        A charge that two gateways may make needs its own row in the store. Only a budget cannot wait to avoid that.
+        """
+        if not self.purse:
+            return
+        is_shared = bool(claim.name and bill) and (bool(claim.ask.adopts) or not self._has_run_ended)
+        may_wait = is_shared and not (claim.ask.adopts or self.is_closed or self.purse.has_budget)
+        if not may_wait:
+            self.purse.close(claim, bill, is_shared)
+        if is_shared and not self.is_closed:
+            self._billed[claim] = bill if may_wait else None
+            self._billing = self._billing or self.providers.watch(asyncio.create_task(self._keep_billing()))
+
+    async def _keep_billing(self) -> None:
+        while self._billed:
+            await asyncio.sleep(_BILLING_SECONDS)
+            claims = list(self._billed)
+            await self._line.ask(bookings.Billed(tuple(claim.number for claim in claims)))
+            self._charge_waiting(claims, is_shared=False)
+        self._billing = None
+
+    def _charge_waiting(self, claims: list[Claim], is_shared: bool) -> None:
+        for claim in claims:
+            if (bill := self._billed.pop(claim)) and self.purse:
+                self.purse.close(claim, bill, is_shared)
 
     # From the line.
 

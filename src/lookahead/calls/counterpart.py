@@ -21,4 +21,4 @@ class Counterpart:
     def detach(self) -> None:
         """The script has ended, or has left for another gateway."""
         self.detached = True
-        self.claims.close()
+        self.claims.close(has_run_ended=self.scribe.ended.done() and self.scribe.ended.result() is not None)

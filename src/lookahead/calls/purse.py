@@ -164,14 +164,18 @@ class Purse:
         return time.monotonic() - next(iter(self._waits.values())) if self._waits else 0.0
 
     @property
+    def has_budget(self) -> bool:
+        balance = self._till.account.balance
+        return balance is None or balance.budget is not None
+
+    @property
     def is_empty(self) -> bool:
         """Whether the run can go on only in the next period, or with a larger budget."""
         return bool(self._waits) and self._till.is_spent
 
     def turn_for(self, claim: Spender) -> asyncio.Future[None] | None:
         """Return None if a call may be tried now, and otherwise a future that is done when it should ask again."""
-        balance = self._till.account.balance
-        turn = None if balance and not balance.budget else self._till.turn(self._most(claim.quote), claim.is_guess)
+        turn = self._till.turn(self._most(claim.quote), claim.is_guess) if self.has_budget else None
         if turn and not claim.is_guess:
             self._waits[turn] = time.monotonic()
             turn.add_done_callback(self._end_wait)

@@ -10,7 +10,7 @@ import functools
 import itertools
 import math
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
 from typing import Any, Protocol
 
@@ -26,7 +26,6 @@ from lookahead.quota.limit import LONGEST_CALL, Limit
 _numbers = itertools.count()
 _NOTICED_SECONDS = 0.25  # A shorter wait for the budget is only for the store's next grant.
 _CATCH_UP_SECONDS = 0.1
-_MOST_UNSETTLED = 1024
 _NO_SCENE = Scene()
 
 
@@ -82,20 +81,15 @@ class Ticket:
 
     async def catch_up(self) -> None:
         """A runner that was paused reads its `Grant` before it reads that the gateway has hung up. Wait for that."""
-        if self.was_away(self._slots.clock.monotonic() - self._granted_at + _CATCH_UP_SECONDS):
+        if self._link and self._link.was_away(self._slots.clock.monotonic() - self._granted_at + _CATCH_UP_SECONDS):
             await asyncio.sleep(_CATCH_UP_SECONDS)
-
-    def was_away(self, seconds: float) -> bool:
-        """Tell whether this runner may have been paused or cut off within the last so many seconds."""
-        return self._slots.was_away(seconds)
 
     def end(self, end: End) -> None:
         if not self.bearer:
             return
-        is_unheard = self.is_granted and self.was_away(0.0)
-        self.tell(end := end._replace(is_shared=self.has_moved or is_unheard))
+        self.tell(end)
         self.bearer, self.is_revocable = None, False
-        self._slots.ended(self, end if is_unheard and end.bill else None)
+        self._slots.ended(self, end)
         if self._link:
             self._link.give_back(self.number, end.rest)
 
@@ -141,7 +135,7 @@ class Slots:
         self._scenes: dict[str, Scene] = {}  # The latest word on each gate.
         self._answers: dict[str, float] = {}  # The seconds of the run's own latest answer at each.
         self._pauses: Counter[str] = Counter()  # By host.
-        self._unsettled: deque[tuple[Ask, End]] = deque(maxlen=_MOST_UNSETTLED)  # Bills that may not have arrived.
+        self._bills: dict[int, tuple[Ask, End]] = {}  # Each is given to the next gateway too, until it is `Billed`.
         self._unfunded_since: float | None = None
         self._dismissed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         line.on(bookings.Terms, self.obey)
@@ -151,6 +145,7 @@ class Slots:
         line.on(bookings.Preempted, functools.partial(self._pass_on, lambda it: it.preempt()))
         line.on(bookings.CalledOff, functools.partial(self._pass_on, lambda it: it.call_off()))
         line.on(bookings.Promoted, self._on_promoted)
+        line.answer(bookings.Billed, self._on_billed)
         line.on_lost.append(self._on_lost)
         line.on_rejoin.append(self._on_rejoin)
 
@@ -187,9 +182,6 @@ class Slots:
     def note_answer(self, where: Where, seconds: float) -> None:
         self._answers[where.gate] = max(seconds, self.latest(where).typical)
 
-    def was_away(self, seconds: float) -> bool:
-        return self._link is None or self._link.was_away(seconds)
-
     # The run's calls.
 
     def ask(self, bearer: Bearer, describe: Callable[[int], Ask]) -> Ticket:
@@ -200,10 +192,10 @@ class Slots:
             ticket.present(self.line.leg)
         return ticket
 
-    def ended(self, ticket: Ticket, unheard: End | None) -> None:
+    def ended(self, ticket: Ticket, end: End) -> None:
         del self._tickets[ticket.number]
-        if unheard:
-            self._unsettled.append((ticket.as_adopted(), unheard))
+        if ticket.name and end.bill:
+            self._bills[ticket.number] = ticket.as_adopted(), end
 
     async def consult(self, asked: bookings.Consult, known: Scene) -> Scene:
         """Return the facts about a try. With no gateway left to ask, any guesses that were there get the blame."""
@@ -242,6 +234,10 @@ class Slots:
             ticket.is_revocable = False
             ticket.bearer.promoted()
 
+    async def _on_billed(self, billed: bookings.Billed) -> None:
+        for number in billed.numbers:
+            self._bills.pop(number, None)
+
     def _pass_on(self, act: Callable[[Bearer], None], word: Any) -> None:
         if (ticket := self._tickets.get(word.number)) and ticket.bearer:
             act(ticket.bearer)
@@ -271,8 +267,8 @@ class Slots:
         self._link = self._holdings.link(leg.link)
         for host, count in (+self._pauses).items():
             leg.tell(bookings.PauseHost(host, count))
-        while self._unsettled:
-            for message in self._unsettled.popleft():
-                leg.tell(message)
+        for ask, end in self._bills.values():
+            leg.tell(ask)
+            leg.tell(end)
         for ticket in self._tickets.values():
             ticket.present(leg)
