@@ -42,11 +42,13 @@ def processes_in(folder):
 def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_cluster, scripts):
     cluster = start_cluster("--gateways=2", "--runners=1", "--quota=model=4")
     nodes = cluster.nodes()
-    assert [node["role"] for node in nodes] == ["etcd"] * 3 + ["store"] * 3 + ["gateway"] * 2 + ["runner", "archive"]
+    roles = ["etcd"] * 3 + ["store"] * 3 + ["gateway"] * 2 + ["relay"] * 2 + ["runner", "archive"]
+    assert [node["role"] for node in nodes] == roles
     assert all(os.getpgid(node["pid"]) == node["pid"] and node["ready"] for node in nodes)
     assert sum(node["primary"] for node in nodes) == 1
 
-    for name, kill in {"store1": os.kill, "store2": os.killpg, "etcd1": os.kill, "gateway1": os.killpg}.items():
+    kills = {"store1": os.kill, "store2": os.killpg, "etcd1": os.kill, "gateway1": os.killpg, "relay1": os.kill}
+    for name, kill in kills.items():
         leader = psutil.Process(next(node["pid"] for node in nodes if node["name"] == name))
         family = [leader, *leader.children(recursive=True)]
         kill(leader.pid, signal.SIGKILL)
@@ -58,7 +60,7 @@ def test_each_role_dies_whole_and_starts_again_and_down_leaves_nothing(start_clu
     os.killpg(cluster.nodes("store")[2]["pid"], signal.SIGSTOP)
     cluster.command("down")
     assert processes_in(cluster.dir) == []
-    assert [node["pid"] for node in cluster.nodes()] == [None] * 10
+    assert [node["pid"] for node in cluster.nodes()] == [None] * 12
 
     cluster.command("up", "--quota=model=7", "--runners=2")
     assert load(cluster.dir).quotas["model"].slots == 7
@@ -89,7 +91,7 @@ def test_a_rolling_restart_and_a_change_of_runners_lose_no_run(start_cluster, sc
 
     assert cluster.command("add-runners") == "runner2\n"
     cluster.command("restart", "gateway1", "gateway2", "store1", "store2", "store3", "etcd1", "etcd2", "etcd3")
-    cluster.command("restart", "archive1")
+    cluster.command("restart", "archive1", "relay1", "relay2")
     cluster.command("remove", "runner1")
 
     assert waiting.stdout.read().split() == [str(step) for step in range(1, 60)]
@@ -159,7 +161,7 @@ def test_the_users_settings_for_another_postgresql_do_not_apply(tmp_path, monkey
 def test_an_existing_postgresql_takes_the_place_of_the_store(tmp_path, start_cluster, scripts):
     with StoreNodes(tmp_path / "theirs") as theirs:
         cluster = start_cluster("--gateways=1", "--runners=1", "--postgres", theirs.config.conninfo())
-        assert [node["role"] for node in cluster.nodes()] == ["gateway", "runner"]
+        assert [node["role"] for node in cluster.nodes()] == ["gateway", "relay", "runner"]
         assert scripts.submit(cluster, scripts.write(CHAIN), "1").stdout == "0\n"
         cluster.command("down")
 
@@ -192,7 +194,7 @@ def test_nodes_run_in_the_foreground_and_a_stray_server_does_not_block_the_next(
     finally:
         cluster.command("down")
         discard_disks(tmp_path)
-    assert [running[name].wait() for name in ("store1", "store2", "etcd1", "gateway1")] == [0] * 4
+    assert [running[name].wait() for name in ("store1", "store2", "etcd1", "gateway1", "relay1")] == [0] * 5
     assert processes_in(tmp_path) == []
 
 

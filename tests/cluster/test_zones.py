@@ -23,7 +23,7 @@ print(next(ports.free_ports(sys.argv[2])))
 
 def test_each_role_is_spread_over_the_zones_and_new_runners_fill_the_gaps(tmp_path):
     config = layout.create(tmp_path, runners=4, zones=3, hosts={"runner2": "127.0.0.2"})
-    for role in ("store", "etcd", "gateway"):
+    for role in ("store", "etcd", "gateway", "relay"):
         assert [node.zone for node in config.of_role(role)] == ["zone1", "zone2", "zone3"]
     assert not list(weak_spots(config))
     config = layout.add_nodes(config, "runner", 2)

@@ -171,7 +171,12 @@ def _explains(fault: Fault, run: Run, runners: set[str], park: Answer) -> bool:
     if "a commit" in park.stderr and not runners.isdisjoint(fault.nodes):
         return True
     latest = [call for call in run.served if max(effects, default=0) <= call.start < park.ended]
-    return "relay" in fault.roles and (not latest or any(map(fault.hit_sender_of, latest)))
+    return _has_relay(fault) and (any(map(fault.hit_sender_of, latest)) if latest else "relay" in fault.roles)
+
+
+def _has_relay(fault: Fault) -> bool:
+    """Tell whether it hit a node that can relay. A gateway does while no relay node serves."""
+    return "relay" in fault.roles or "gateway" in fault.roles
 
 
 def _during(run: Run, answer: Answer, faults: list[Fault]) -> list[Fault]:
@@ -281,5 +286,5 @@ def _not_asked_again(calls: list[Received], served: list[Served], faults: list[F
 
 def _held_back(fault: Fault, request: Served, consumed: float) -> bool:
     """Whether it came from a relay that lived on, out of touch, from before the answer was consumed."""
-    is_away = "relay" in fault.roles and not fault.name.startswith(_LOSSLESS + _FATAL) and fault.began < consumed
+    is_away = _has_relay(fault) and not fault.name.startswith(_LOSSLESS + _FATAL) and fault.began < consumed
     return is_away and fault.hit_sender_of(request) and request.start <= fault.ended + STRAGGLING_SECONDS

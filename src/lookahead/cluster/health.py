@@ -49,7 +49,8 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
     serving = [report.runners for report in reports if report and report.ready]
     for node in nodes:
         if node.role in CALLERS:
-            joined = bool(serving) and all(node.name in runners for runners in serving)
+            absent = (None, "silent") if node.role == "relay" else (None,)
+            joined = bool(serving) and all(runners.get(node.name) not in absent for runners in serving)
             found[node.name] = Health(serving[0][node.name], True) if joined else Health("connecting")
     return found
 

@@ -51,7 +51,7 @@ def run(config: Config, node: Node, mount: Callable[[Application, Desk], None] |
 
         if config.postgres is None:
             forget_outside_settings(keep_proxies=True)
-        gateway(config, node.name, mount, None if config.of_role("relay") else partial(within, config, node))
+        gateway(config, node.name, mount, partial(within, config, node))
     elif node.role in ("runner", "relay"):
         os.set_inheritable(lock, True)
         _forget_secret(config, node)

@@ -143,7 +143,7 @@ class Relay:
 
 
 def within(config: Config, gateway: Node) -> Relay:
-    """Return a relay for a gateway's own process and port. A cluster.toml that lists no relay has one in each."""
+    """Return a spare relay for a gateway's own process and port. It is used only while no relay node serves."""
     return Relay(setup_from(config, gateway), "", Upstream())
 
 

@@ -118,7 +118,7 @@ class RelayLinks:
         if last and last.is_usable and self._is_listed(last.address):
             return last
         usable = [link for link in self._links.values() if link.is_usable]
-        usable = [link for link in usable if link.address in self._wanted] or usable
+        usable = [link for link in usable if link.address in self._wanted or not self._wanted]
         random.shuffle(usable)
         return min(usable, key=lambda link: (not link.is_local, len(link.scripts)), default=None)
 
@@ -136,6 +136,7 @@ class RelayLinks:
                 await self._has_news.wait()
                 self._has_news.clear()
                 self._wanted = self._rank()
+                self._has_link.set()
                 calls = {address: call for address, call in calls.items() if not call.done()}
                 for address in self._wanted:
                     if address not in calls:

@@ -32,6 +32,7 @@ from lookahead.core.wire import fit
 
 log = logging.getLogger(__name__)
 
+SPARES_SECONDS = 5.0  # A relay node that restarts is back sooner.
 _MOST_LIVES = 10_000
 
 
@@ -65,6 +66,8 @@ class Relays:
         self._loop = asyncio.get_running_loop()
         self._latest: dict[str, RelayHello] = {}  # By name, also of relays that have gone.
         self._heard_at: dict[str, float] = {}  # By boot, of the relays that are not connected.
+        self.spares_after = 0.0  # Seconds with no relay node, after which runners use those inside gateways.
+        self._had_nodes_at = self._loop.time()
         self._called: list[RelayHello] = []  # Those that runners have been told of.
         self._banned: set[bytes] = set()
         self._questions = itertools.count()
@@ -191,7 +194,12 @@ class Relays:
         return when
 
     def _call_roll(self) -> None:
-        if (live := [relay.hello for relay in self.by_name.values() if relay.state == "live"]) != self._called:
+        live = [relay.hello for relay in self.by_name.values() if relay.state == "live"]
+        if nodes := [hello for hello in live if hello.secret]:
+            self._had_nodes_at = self._loop.time()
+        if nodes or self._loop.time() < self._had_nodes_at + self.spares_after:
+            live = nodes
+        if live != self._called:
             self._called = live
             for runner in self._runners():
                 self.introduce(runner)
