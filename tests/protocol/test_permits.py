@@ -34,15 +34,14 @@ class Script:
     """A call that nobody foresaw, and then a fan that is guessed unless its gateway has paused that."""
 
     def __init__(self, gateway):
-        self._gateway, self._pauses, self._fan = gateway, 0, []
-        self.session, self._left = SimpleNamespace(proposals=self), 0
+        self._gateway, self._may_guess, self._fan, self._left = gateway, True, [], 0
 
-    def pause(self, change):
-        self._pauses += change
+    def allow_guesses(self, is_allowed):
+        self._may_guess = is_allowed
         self._guess()
 
     def _guess(self):
-        while self._left and not self._pauses:
+        while self._left and self._may_guess:
             self._ask()
 
     def _ask(self):
@@ -255,7 +254,7 @@ def test_the_newest_runs_of_the_largest_team_are_the_first_to_stop_guessing():
         for allowed, paused in (20, [0] * 18 + [1] * 12 + [0] * 2), (20, None), (32, [0] * 32):
             gateway.strain.permits.guessing = lambda runs, allowed=allowed: allowed
             gateway.ration_guesses()
-            assert paused in (None, [attempt._pauses for attempt in gateway.attempts()])
+            assert paused in (None, [not attempt._may_guess for attempt in gateway.attempts()])
 
     virtually(ration)(0, gateways=1)
 

@@ -22,7 +22,7 @@ def test_idle_gateways_share_a_fixed_number_of_beats(gateways):
             fleet._hear(runner, beat)
 
         runner = Runner(SimpleNamespace(heard=0, abort=list), Hello("runner1", "machine", 10), Machine(1))
-        links.open.add(Link(SimpleNamespace(heard=0, send=deliver), line=None))
+        links.open.add(Link(SimpleNamespace(heard=0, send=deliver), None))
         return runner
 
     def wait_a_beat():

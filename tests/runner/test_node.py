@@ -427,7 +427,7 @@ async def test_a_shadow_dies_with_its_runner(gateway, sim, kill):
 
 def test_an_idle_link_carries_all_news_and_every_other_repeat():
     sent = []
-    link = Link(SimpleNamespace(heard=0.0, send=sent.append), line=None)
+    link = Link(SimpleNamespace(heard=0.0, send=sent.append), None)
     for running in 1, 1, 1, 1, 2, 3, 3:
         link.beat(Beat(running))
     link.attempts["run"] = object()

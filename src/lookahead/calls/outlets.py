@@ -34,7 +34,6 @@ class Hooks(TypedDict, total=False):
     connected: Callable[[], Awaitable[None]] | None
     wanted: Callable[[], Awaitable[None]] | None
     leaving: Callable[[], None]
-    batch_seconds: Callable[[float], float]
 
 
 class Passage(Protocol):

@@ -25,7 +25,6 @@ _LONGEST_LINE, _LARGEST_HEAD = 8000, 1 << 20
 _REGULAR_SIZE, _REGULAR_COUNT = 60_000, 99  # h11 refuses a head of 100 KB, and http.client one of 100 headers.
 # A stream's data waits for more to join it, for a share of the call's age: few parts, and little delay to notice.
 _BATCH_SHARE, _SHORTEST_BATCH, _LONGEST_BATCH = 0.04, 0.01, 0.5
-_WIDEST_SHARE = 0.25  # For a script that can afford it.
 _UNREADABLE = Head(502, "", (), "")
 
 _END_OF_HEAD = re.compile(rb"\n\r?\n")
@@ -89,9 +88,9 @@ def failed(key: str, failure: Failure) -> Part:
     return Part(key, 0, b"", True, None, failure)
 
 
-def batch_seconds(age: float, leeway: float = 0.0) -> float:
-    """For how long a stream's data is held, in a call that is `age` seconds old and can afford a delay of `leeway`."""
-    return min(max(age * _BATCH_SHARE, _SHORTEST_BATCH, min(age * _WIDEST_SHARE, leeway)), _LONGEST_BATCH)
+def batch_seconds(age: float) -> float:
+    """For how long a stream's data is held, in a call that is `age` seconds old."""
+    return min(max(age * _BATCH_SHARE, _SHORTEST_BATCH), _LONGEST_BATCH)
 
 
 def _regular(text: str) -> Head | None:

@@ -62,7 +62,6 @@ class Upstream:
         connected: Callable[[], Awaitable[None]] | None = None,
         wanted: Callable[[], Awaitable[None]] | None = None,
         leaving: Callable[[], None] = lambda: None,
-        batch_seconds: Callable[[float], float] = http1.batch_seconds,
     ) -> AsyncGenerator[Part, None]:
         """Every error ends the parts with a failure. Leaving early, or being cancelled, closes the connection.
 
@@ -114,7 +113,7 @@ class Upstream:
                 if (has_idled or is_reused) and not connection.is_open():  # Nothing has been sent on it.
                     connection = None
                     continue
-                response = Response(key, request, self._streams, is_early, progressed, may_time_out, batch_seconds)
+                response = Response(key, request, self._streams, is_early, progressed, may_time_out)
                 connection.start(response, message)
                 while not (part := await response.next_part()).last:
                     yield part
