@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import zlib
 from contextlib import closing, suppress
 
 import psycopg
@@ -156,6 +157,20 @@ async def test_a_sealed_run_reads_as_before_and_has_no_rows(site, monkeypatch, r
     assert site.count("records") == site.count("files") == 0 and len(site.prefixes()) == 2 and site.is_tidy()
     assert (await site.view("run"), await site.view("empty"), await site.store.runs()) == before
     assert bool(site.count("objects")) == (site.settings is None)
+
+
+@in_table
+async def test_rows_that_a_runner_has_made_up_stop_no_sealing_and_are_not_inflated(site):
+    bomb = Row(Kind.RESULT, "bomb", 0, b"\x02" + zlib.compress(bytes(50 << 20)))
+    await site.make("bomb", [bomb, Row(Kind.TRAIL, "", 0, b"\x02junk")])
+    for run, data in enumerate([b"\x02junk", b"\x01\x07", b"\x01\x91\x07", b"\x01\xc1"]):
+        await site.make(f"junk{run}", [Row(Kind.OUTCOME, "paid", 0, data)])
+    await site.make("good")
+    await site.sealer.seal_due()
+    assert site.sql("SELECT id FROM runs WHERE object IS NOT NULL ORDER BY id") == [("bomb",), ("good",)]
+    assert await site.store.rows("bomb", [Kind.RESULT]) == [bomb]
+    with pytest.raises(ValueError, match="damaged"):
+        Record([bomb])
 
 
 @in_table

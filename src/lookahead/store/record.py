@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -12,7 +13,9 @@ from lookahead.core.wire import fit, pack, record, unpack
 from lookahead.store.base import Kind, Row
 
 _PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
-_WORTH_DEFLATING = range(1 << 10, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
+_WORTH_DEFLATING = range(1 << 8, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
+_MOST_INFLATED = 1 << 20  # No release has deflated more. A row comes from a runner, which could make it say anything.
+_MOST_GROWTH = 64  # A row that would grow more than so many times is sealed as it is.
 _JOINED_BYTES = 96 << 10  # Of the data in a row of several parts, which is then still worth deflating.
 RUNNER_LOST = "its runner was lost or cut off"  # An `error` of a span.
 
@@ -101,13 +104,23 @@ def _decode(data: bytes) -> Any:
     form, body = data[:1], data[1:]
     if form not in (_PLAIN, _DEFLATED):
         raise ValueError("this run was recorded by a newer version of lookahead: upgrade to read it")
-    return unpack(zlib.decompress(body) if form == _DEFLATED else body)
+    return unpack(_inflate(body, _MOST_INFLATED) if form == _DEFLATED else body)
+
+
+def _inflate(data: bytes, most: int) -> bytes:
+    """Raises `ValueError` unless these are whole, and stand for at most so many bytes."""
+    with contextlib.suppress(zlib.error):
+        inflated = (inflater := zlib.decompressobj()).decompress(data, most)
+        if inflater.eof:
+            return inflated
+    raise ValueError("a row of this run's record is damaged")
 
 
 def inflated(row: Row) -> Row:
     """Return an equal row that is not compressed by itself, so that it can be compressed together with others."""
     if row.kind != Kind.OUTPUT and row.data.startswith(_DEFLATED):
-        return Row(row.kind, row.key, row.number, _PLAIN + zlib.decompress(row.data[1:]))
+        with contextlib.suppress(ValueError):
+            return row._replace(data=_PLAIN + _inflate(row.data[1:], min(_MOST_GROWTH * len(row.data), _MOST_INFLATED)))
     return row
 
 
@@ -181,6 +194,7 @@ class Record:
     """Everything saved about one run."""
 
     def __init__(self, rows: Iterable[Row] = ()) -> None:
+        """Raises `ValueError` if a row cannot be read."""
         self.trail: list[bytes] = []
         self.parts: dict[str, list[Part]] = {}  # A call's parts in order, which may stop short of its last.
         self.intents: dict[str, int] = {}  # The epoch that sent each side effect, unless it was taken back.
@@ -190,6 +204,12 @@ class Record:
         self.marks: dict[str, Mark] = {}  # For a stream: the run's mark when its first part was saved.
         self.places: dict[int, Place] = {}  # Of each script, by the epoch that started it.
         self.gone: set[int] = set()  # Those of them that are known to have ended.
+        try:
+            self._add(rows)
+        except (TypeError, LookupError, AttributeError) as error:
+            raise ValueError("a row of this run's record is damaged") from error
+
+    def _add(self, rows: Iterable[Row]) -> None:
         by_kind: defaultdict[int, list[Row]] = defaultdict(list)
         for row in sorted(rows, key=lambda row: row.number):
             by_kind[row.kind].append(row)
