@@ -47,6 +47,7 @@ from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
 from lookahead.quota.limit import Limit
+from lookahead.record import trail
 from lookahead.runner import attempt as at_runner
 from lookahead.runner.links import Link, Links
 from lookahead.store.base import Kind
@@ -101,10 +102,22 @@ class World:
         self.rng = rng = random.Random(seed)
         self.store, self.server, self.hubs = MemoryStore(), Server(rng), []
         self.inbox, self.trail, self.printed, self.seen = defaultdict(asyncio.Queue), [], b"", {}
-        self.counters = Counter()
+        self.counters, self.uncaused = Counter(), []
+        self.acts = []  # Each is the trail's and the output's length before it, and what had been read.
+        self.write, self.store.write = self.store.write, self.write_and_check
         self.links, self.home = Links(Holdings("disk", "b")), Home()
         self.home.upstream, self.home.holdings = self.server, self.links.holdings
         self.agent = Agent(self.to_script, lambda message: self.attempt._to_session(message), sequential=True)
+
+    async def write_and_check(self, batches):
+        """No write leaves the record with an act, and without something that the script had read by then."""
+        fenced = await self.write(batches)
+        record = self.acts and not self.may_go_back and self.store.record("run")
+        while record and self.acts and (len(record.trail) > self.acts[0][0] or len(record.output[1]) > self.acts[0][1]):
+            key, seen = self.acts.pop(0)[2]
+            if record.parts.get(key, [])[: len(seen)] != seen:
+                self.uncaused.append(key)
+        return fenced
 
     # Gateways.
 
@@ -204,8 +217,12 @@ class World:
 
     async def note(self, text):
         awaited, tell = self.rng.random() < 0.3, self.agent.from_script
-        tell(Trail(len(self.trail), (text, text + b"'"), awaited))
-        self.trail += text, text + b"'"
+        for key, seen in list(self.seen.items())[-1:]:
+            if seen and not seen[-1].last:
+                self.acts.append((len(self.trail), len(self.printed), (key, [*seen])))
+        entries = text, trail.encode(trail.Strayed(0, text.decode()))
+        tell(Trail(len(self.trail), entries, awaited))
+        self.trail += entries
         self.attempt._to_session(Output(1, len(self.printed), text))
         self.printed += text
         while awaited and (await self.hear("")).length < len(self.trail):
@@ -225,13 +242,16 @@ class World:
                 while await self.hear(key) != Kept(key, part.number):
                     pass
             seen.append(part if is_own else await self.hear(key))
-            assert self.may_go_back or self.store.record("run").parts[key][: len(seen)] == seen
+            if seen[-1].last or is_own:
+                assert self.may_go_back or self.store.record("run").parts[key][: len(seen)] == seen
+            elif self.rng.random() < 0.3:
+                await self.note(key.encode())
             assert len({part.data for part in seen}) == 1
         if not (seen and seen[-1].last):
             tell(Leave(key))
 
     async def script(self):
-        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(18)]
+        keys = [f"{self.rng.choice(STEPS)}.{number}" for number in range(24)]
         for at, key in enumerate(keys):
             ahead = [later for later in keys[at + 1 : at + 4] if later.startswith(("read", "stream"))]
             add = (*self.rng.sample(ahead, len(ahead) // 2), f"wrong{at}")
@@ -259,7 +279,7 @@ async def schedule(seed, is_cancellable, may_go_back):
     assert all(record.parts.get(key, [])[: len(seen)] == seen for key, seen in world.seen.items())
     assert all(record.whole(key) and key in record.intents for key in world.seen if "effect" in key)
     assert all(count == 1 for key, count in world.server.sent.items() if "effect" in key)
-    assert not errors
+    assert not errors and not world.uncaused
     faults.cancel()
     for hub in (world.home, *world.hubs):
         await hub.close()

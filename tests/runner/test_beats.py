@@ -13,7 +13,7 @@ pytestmark = pytest.mark.quick
 
 @pytest.mark.parametrize("gateways", [4, 24, 96])
 def test_idle_gateways_share_a_fixed_number_of_beats(gateways):
-    links, fleet, sent = Links(sender=None), Fleet(print), []
+    links, fleet, sent = Links(holdings=None), Fleet(print), []
 
     def connect():
         def deliver(beat):

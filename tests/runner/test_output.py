@@ -8,12 +8,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 from support.virtual import run_virtually
 
-from lookahead.core.nodes import SERVING_SECONDS, Saved
+from lookahead.core.nodes import Saved
 from lookahead.core.superseded import SUPERSEDED, last_try
 from lookahead.runner.courier import Courier
 from lookahead.runner.harvest import Harvester
 from lookahead.runner.output import Logged, Printed, stream_of
-from lookahead.runner.stopwatch import Stopwatch
+from lookahead.runner.stopwatch import SERVING_SECONDS, Stopwatch
 from lookahead.store.base import Ending
 
 pytestmark = pytest.mark.quick

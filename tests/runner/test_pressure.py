@@ -7,9 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from lookahead.calls.bookings import Ask, Grant, Scene
 from lookahead.core.job import MIB, Job
 from lookahead.core.messages import Exit
-from lookahead.core.nodes import Beat, Hello, Prepare, Queued, Usage
+from lookahead.core.nodes import Beat, Hello, Prepare, Usage
 from lookahead.gateway.members.fleet import Fleet, Machine, Runner
 from lookahead.runner.cgroups import Cgroups
 from lookahead.runner.pressure import Pressure
@@ -173,11 +174,16 @@ async def test_an_import_under_an_if_is_reported_and_can_then_be_warm(gateway):
 
 
 async def test_waiting_for_quota_does_not_count_against_the_time_limit(gateway):
-    source = "import time; print(flush=True); time.sleep(600)"
-    queued = gateway.start(source, time_limit=2)
-    await queued.line()
-    queued.send(Queued(True))
-    assert (await gateway.start(source, time_limit=2.5).end()).code == 124
+    source = """
+        import time, urllib.request
+        try:
+            urllib.request.urlopen("http://127.0.0.1:1/", b"")
+        finally:
+            time.sleep(600)
+    """
+    queued = gateway.start(source, time_limit=2, local=False)
+    ask = await queued.first(Ask)
+    assert (await gateway.start("import time; time.sleep(600)", time_limit=2.5).end()).code == 124
     assert not queued.of(Exit)
-    queued.send(Queued(False))
+    queued.send(Grant(ask.number, Scene()))
     assert (await queued.end()).code == 124

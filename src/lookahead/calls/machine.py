@@ -63,6 +63,7 @@ class Machine:
         self._shown = self._written = self._saved = 0  # Counts of those.
         self._deferred_bytes = 0  # Of the parts that the script may read, and that are not written yet.
         self._is_deferring = False
+        self._given_unsaved = 0  # The agent has been told that the script may read so many, before they were saved.
         self._is_listening = True  # The agent wants its parts: not if the script made them, or has gone.
         self._was_undelivered = False
         self._now = self._moved_at = self._done_at = 0.0
@@ -235,7 +236,7 @@ class Machine:
             if self.is_needed:
                 yield Do.VET
         elif event.may_defer and self._can_defer():
-            self._is_deferring = True
+            self._is_deferring, self._given_unsaved = True, len(self.parts)
             yield Do.DEFER
             yield Kept(self.key, len(self.parts) - 1, is_deferred=True)
         else:
@@ -269,7 +270,7 @@ class Machine:
 
     def _on_saved(self, event: Saved) -> Commands:
         self._saved = event.count_of_parts
-        if self._is_listening or event.is_made:
+        if (self._is_listening or event.is_made) and self._saved > self._given_unsaved:
             yield Kept(self.key, self._saved - 1, self.parts[0].blames_guesses, event.is_early)
         if self.is_done and self._saved == len(self.parts):
             self.parts, self._shown, self._written, self._saved = [], 0, 0, 0
