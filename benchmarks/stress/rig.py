@@ -1,7 +1,7 @@
 """What the stress scripts share: a cluster on loopback, a model server, stand-in runners, clients and a meter.
 
-Gateways, the store and the client are the product's own. A stand-in runner is the product's `Links`, `Uplink`, `Sender`
-and `Upstream` around a coroutine in place of a script, so it is adopted, resumed and hung up on as a real one is. It
+Gateways, the store and the client are the product's own. A stand-in runner is the product's links, sessions and
+outlets around a coroutine in place of a script, so it is adopted, resumed and hung up on as a real one is. It
 has no shadow, no folder and no `Pulse`. The gateways have the first cores to themselves, and all else shares the rest.
 
 STRESS_KEEP names a folder that gets the logs and samples.
@@ -32,9 +32,10 @@ from pathlib import Path
 import psutil
 import psycopg
 import uvloop
-from lookahead.runner.sender import Sender
 
 from lookahead import Client
+from lookahead.calls.holdings import Holdings
+from lookahead.calls.home import Home
 from lookahead.chaos.controls import Operator
 from lookahead.cluster import layout
 from lookahead.cluster.node import pid_of
@@ -46,12 +47,15 @@ from lookahead.core.membership import Identity, grant
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request, Trail, Trust
 from lookahead.core.nodes import TRYOUT, Alive, Assign, Beat, Ended, Hello, Inquire
 from lookahead.core.presence import LOOK_SECONDS
+from lookahead.core.relaying import RelayRoll
 from lookahead.gateway.members.lookout import Lookout
 from lookahead.gateway.members.ownership import Watch
 from lookahead.process import proc
 from lookahead.record import trail
+from lookahead.runner.attempt import Attempt
 from lookahead.runner.links import Link, Links
-from lookahead.runner.uplink import Uplink
+from lookahead.runner.outlets import Exits, Outlets
+from lookahead.runner.relays import RelayLinks
 from lookahead.sim.tls import self_signed
 from lookahead.store.members import Member
 from lookahead.store.primary import Lane, Primary
@@ -214,68 +218,50 @@ LIGHT = dict(streams=0, least=500, most=2000)  # For loads that are to fill the 
 _TEXT = random.Random(0).randbytes(1 << 21).translate((b"etaoinshrdlucmfw    " * 13)[:256])
 
 
-class _Attempt:
-    """Stands in for `runner.attempt.Attempt`, its agent and its script."""
+class _Attempt(Attempt):
+    """A runner's attempt, with a coroutine in place of its agent and its script."""
 
     def __init__(self, runner, link, assign):
-        self.assign, self._runner, self._link = assign, runner, link
-        self.uplink = Uplink(assign, link.channel.send, self._hear)
-        self.over = self.exited = False
+        saved, rows, link.saved, link.rows = link.saved, link.rows, {}, []
+        super().__init__(runner.home, assign, link.channel.send, runner.links.deliver, saved, rows, link.slots.name)
+        self._runner, self._assigned_on = runner, link
+        session, ticket = self.stay.session, runner.links.tickets.for_script(assign.run, assign.epoch)
+        session.outlet = Outlets(runner.exits, ticket, session.recorder, session.line)
         self._shape = SHAPE | json.loads(assign.job.args[0])
-        self._parts, self._kept, self._news = defaultdict(list), {}, asyncio.Event()
+        self._came, self._kept, self._news = defaultdict(list), {}, asyncio.Event()
         self._entries, self._offsets, self._steps = 0, {1: 0, 2: 0}, 0
         self._task = asyncio.create_task(self._play())
         self._task.add_done_callback(self._ended)
 
-    epoch = property(lambda self: self.uplink.epoch)
-    adoptable = property(lambda self: self.uplink.concluded or not self.over)
+    adoptable = property(lambda self: not self.dismissed.is_set() and (self.stay.has_concluded or not self.over))
 
-    def receive(self, message):
-        self.over or self.uplink.from_gateway(message)
-
-    def release(self):
-        if self.uplink.attached:
-            self.uplink.detach()
-            self._deliver_doubts()
-
-    def may_join(self, adopt):
-        return self.adoptable and self.uplink.may_join(adopt)
-
-    def join(self, adopt, line):
-        self.release()
+    def join(self, *args):
         self._runner.counts.adopted += 1
-        self.uplink.join(adopt, line.send, line)
+        super().join(*args)
 
-    def cut_off(self):
-        if not self.over:
-            self.over = True
-            self.uplink.close()
-            self._deliver_doubts()
-            self._task.cancel()
-
-    def _deliver_doubts(self):
-        for news in self.uplink.doubts():
-            self._runner.links.deliver(news)
+    def _kill(self):
+        self._task.cancel()
 
     def _ended(self, task):
         if not task.cancelled() and task.exception():
             logging.error("a stand-in failed", exc_info=task.exception())
         self._runner.attempts.discard(self)
         self._runner.counts.live -= 1
-        self._runner.links.ended(self, self._link)
+        self._runner.links.ended(self, self._assigned_on)
+        self._runner.home.watch(asyncio.create_task(self.see_out()))
 
-    def _hear(self, message):
+    def _to_agent(self, message):
         if type(message) is Arrived:
             if not message.part.number:
-                self._parts[message.part.key] = []
+                self._came[message.part.key] = []
                 self._kept.pop(message.part.key, None)
-            self._parts[message.part.key].append(message.part)
+            self._came[message.part.key].append(message.part)
         elif type(message) is Kept:
             self._kept[message.key] = message.number
             self._news.set()
         elif type(message) is Park:
             print(f"{self.assign.run} parks in epoch {self.epoch}: {message.reason}", flush=True)
-            self.cut_off()
+            self._cut_off()
 
     def _ask(self, name, line, is_effect=False):
         """Return a call's key, its description, its request and its seconds."""
@@ -316,23 +302,23 @@ class _Attempt:
     def _note(self, entry):
         self._entries += 1
         if self._entries > len(self.assign.trail):
-            self.uplink.from_script(Trail(self._entries - 1, (trail.encode(entry),), False))
+            self._to_session(Trail(self._entries - 1, (trail.encode(entry),), False))
 
     def _print(self, stream, data):
         at = self._offsets[stream]
         self._offsets[stream] += len(data)
         if at >= self.assign.written[stream - 1][0]:
-            self.uplink.from_script(Output(stream, at, data))
+            self._to_session(Output(stream, at, data))
 
     async def _call(self, key, call, request, seconds, write=0):
         self._steps += 1
         self._note(trail.Step(self._steps, 0, True, trail.HTTP, call.tool, key[:32], "x" * 60, call.line, key, write))
         for tries in range(1, 100):
-            self.uplink.from_script(Need(key, call, request, effect=bool(write), is_consumed=False))
-            while not ((parts := self._parts[key]) and parts[-1].last and self._kept.get(key) == parts[-1].number):
+            self._to_session(Need(key, call, request, effect=bool(write), is_consumed=False))
+            while not ((parts := self._came[key]) and parts[-1].last and self._kept.get(key) == parts[-1].number):
                 self._news.clear()
                 await self._news.wait()
-            del self._parts[key]
+            del self._came[key]
             if write or (parts[0].head and parts[0].head.status == 200 and not parts[-1].failure):
                 break
             self._runner.counts.failures += 1  # As an SDK does, it asks again.
@@ -355,18 +341,16 @@ class _Attempt:
             fan = [self._ask(f"fan{number}-{item}", 2) for item in range(shape["fan"] + shape["wrong"])]
             odds = [1.0] * shape["fan"] + [0.5] * shape["wrong"]
             if guesses := tuple(Guess(*ask[:3], each) for ask, each in zip(fan, odds, strict=True))[1:]:
-                self.uplink.from_shadow(Plan(guesses, {}, ()))
+                self._to_session(Plan(guesses, {}, ()))
             for ask in fan[: shape["fan"]]:
                 await self._call(*ask)
                 await asyncio.sleep(0.005)
             if shape["wrong"]:
-                self.uplink.from_shadow(Plan((), {}, tuple(ask[0] for ask in fan[shape["fan"] :])))
+                self._to_session(Plan((), {}, tuple(ask[0] for ask in fan[shape["fan"] :])))
             if shape["effects"]:
                 await self._call(*self._ask(str(number), 3, is_effect=True), write=number)
         self._print(1, b"done\n")
-        self.uplink.from_script(Exit(0, {}))
-        self.exited = True
-        self.cut_off()
+        self._conclude(Exit(0, {}))
 
 
 class _Runner:
@@ -376,11 +360,14 @@ class _Runner:
         self.counts, self.model, self.log, self.label = group.counts, group.model, group.log, group.label
         self._name, self._zone, self._capacity, self._tls = name, group.zone, group.capacity, tls
         self._boot, self._membership, self.attempts = os.urandom(8).hex(), grant(config, Identity(name)), set()
-        self.links = Links(Sender(name, self._boot))
-        self.links.sender._upstream = upstream
+        self.links = Links(Holdings(name, self._boot))
+        self.home, identity = Home(self.links.holdings, upstream), self._membership.identity
+        self._relays = RelayLinks(lambda: identity, lambda it: connect(it.host, it.port, it.key, tls, identity.mark))
+        self.exits = Exits(name, self._relays, upstream, True)
 
     async def serve(self):
         self._calls = [asyncio.create_task(self._call(address)) for address in self._membership.gateways.values()]
+        self._calls.append(asyncio.create_task(self._relays.serve()))
         while True:
             await asyncio.sleep(0.5)
             self.links.check()
@@ -397,7 +384,7 @@ class _Runner:
         while True:
             with suppress(OSError):
                 channel = await connect(*address, self._membership.key, self._tls, self._membership.identity.mark)
-                self.links.open.add(link := Link(channel, self.links.sender.open_line(channel.send)))
+                self.links.open.add(link := Link(channel, self.links.holdings.open()))
                 self.counts.links += 1
                 hello = Hello(
                     self._name,
@@ -409,7 +396,7 @@ class _Runner:
                 )
                 channel.send(
                     hello._replace(
-                        process=tuple(machine.Process.current()), disk=self._name, zone=self._zone, link=link.line.name
+                        process=tuple(machine.Process.current()), disk=self._name, zone=self._zone, link=link.slots.name
                     )
                 )
                 channel.send(self._state())
@@ -417,6 +404,7 @@ class _Runner:
                 await channel.closed
                 self.counts.links, self.counts.hang_ups = self.counts.links - 1, self.counts.hang_ups + 1
                 self.links.close(link)
+                self._relays.hear(link, None)
                 self._beat()
             await asyncio.sleep(random.uniform(0.2, 1.0))
 
@@ -424,12 +412,14 @@ class _Runner:
         if self.links.receive(link, message):
             return
         if type(message) is Assign:
-            link.saved = {}
             if message.epoch == TRYOUT or len(self.attempts) >= self._capacity:
+                link.saved, link.rows = {}, []
                 return link.channel.send(Ended(message.run, message.epoch, "no room", blame=False))
             self.counts.live, self.counts.resumed = self.counts.live + 1, self.counts.resumed + bool(message.trail)
-            link.attempts[message.run] = attempt = _Attempt(self, link, message)
+            self.links.hold(link, attempt := _Attempt(self, link, message))
             self.attempts.add(attempt)
+        elif type(message) is RelayRoll:
+            self._relays.hear(link, message)
         elif type(message) is Alive and message.wants_beat:
             link.channel.send(self._state())
         elif type(message) is Inquire and message not in (attempt.assign[:2] for attempt in self.attempts):
@@ -452,7 +442,7 @@ class Runners:
 
     async def _serve(self):
         self.log = (self._cluster.folder / f"steps-{self._name}").open("a", buffering=1).write
-        config, upstream, tasks = self._cluster.settings, Upstream(may_muffle=False), []
+        config, upstream, tasks = self._cluster.settings, Upstream(may_muffle=False, may_bind=False), []
         tls = config.client_tls()
         async with garbage.collected(rest=60):
             for number in range(self._count):
@@ -614,7 +604,8 @@ class Cluster(Operator):
 
     def _cpu(self):
         used = Counter()
-        tops = [(node.name if node.role == "gateway" else "store", self.pid(node.name)) for node in self.settings.nodes]
+        kinds = {"relay": "relays", "store": "store", "etcd": "store"}
+        tops = [(kinds.get(node.role, node.name), self.pid(node.name)) for node in self.settings.nodes]
         tops += [
             ("rig", each.pid)
             for each in (self.model.process, *self.clients, *(group.process for group in self.runners))
@@ -692,7 +683,7 @@ class Cluster(Operator):
                 goodput=(now["finished"] - last["finished"]) / took, call_rate=(now["calls"] - last["calls"]) / took
             )
             now["cores"] = cores = {
-                name: (now["cpu"] - last["cpu"])[name] / took for name in (*self.gateways, "store", "rig")
+                name: (now["cpu"] - last["cpu"])[name] / took for name in (*self.gateways, "relays", "store", "rig")
             }
             used, pings = [cores[name] for name in self.gateways], [each for each in now["ping"] if each == each]
             print(
@@ -702,7 +693,8 @@ class Cluster(Operator):
                 f"needed {now['needed']} guesses {now['guessing']} "
                 f"waiting {now['waiting']} | links {now['links']} unaccepted {max(now['backlog'][0])} deposed "
                 f"{now['deposed']} resumed {now['resumed']} adopted {now['adopted']} | "
-                f"cores: gateways {sum(used):.1f} store {cores['store']:.1f} rig {cores['rig']:.1f} | ping "
+                f"cores: gateways {sum(used):.1f} relays {cores['relays']:.1f} "
+                f"store {cores['store']:.1f} rig {cores['rig']:.1f} | ping "
                 f"{cut(pings, 0.5):.2f} rig late {now['rig_late']:.1f}",
                 flush=True,
             )
