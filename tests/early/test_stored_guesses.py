@@ -108,14 +108,15 @@ def test_an_answer_that_a_cache_has_given_to_another_run_stays(provider, says_so
     assert provider.run(FAILING).code == 1 and provider.stored == {"unused_0"}
 
 
-def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_gateway(provider, start_cluster):
+def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_relay_and_keeps_a_killed_gateways(provider, start_cluster):
     cluster = start_cluster("--runners=1", "--gateways=1")
 
     def count_entries():
         with primary(load(cluster.dir)) as store:
             return store.execute("SELECT count(*) FROM lookahead.debts").fetchone()[0]
 
-    for role, phase in ("runner", "unanswered"), ("gateway", "answered"), ("gateway", "streaming"):
+    faults = ("runner", "unanswered"), ("runner relay", "answered"), ("relay", "streaming"), ("gateway", "answered")
+    for roles, phase in faults:
         provider.stored.clear()
         provider.is_held = phase != "answered"
         is_killed = []
@@ -123,13 +124,16 @@ def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_gateway(provider, s
         with ThreadPoolExecutor(1) as pool:
             running = pool.submit(provider.run, SCRIPT.format(stream=phase == "streaming"), cluster=cluster)
             wait_until(lambda: len(provider.stored) == 2 and (phase == "unanswered" or count_entries() == 2))  # noqa: B023
-            [node], guessed = cluster.nodes(role), set(provider.stored)
-            os.killpg(node["pid"], signal.SIGKILL)
-            cluster.command("start", node["name"])
+            nodes, guessed = [node for node in cluster.nodes() if node["role"] in roles.split()], set(provider.stored)
+            for how in signal.SIGSTOP, signal.SIGKILL:
+                for node in nodes:
+                    os.killpg(node["pid"], how)
+            cluster.command("start", *(node["name"] for node in nodes))
             provider.is_held = False
-            wait_until(lambda: not guessed & provider.stored)  # noqa: B023
+            wait_until(lambda: roles == "gateway" or not guessed & provider.stored)  # noqa: B023
             is_killed.append(True)
             outcome = running.result()
+        assert (provider.stored == guessed) == (roles == "gateway")
         assert outcome.code == 0 and all(f'"{name}"' in outcome.stdout for name in provider.stored), outcome.stderr
         assert prompts_stored(provider) == ["a", "b"]
         wait_until(lambda: not count_entries())
