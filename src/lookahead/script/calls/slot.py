@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from math import inf
 from time import monotonic
 
@@ -218,11 +218,11 @@ class Slot:
 
     def put(self, key: str, value: object, quick: bool) -> None:
         """Hand in a closed function's value, which frees the slot too."""
-        liaison = self._liaison
-        try:
-            part = Part(key, 0, values.pickled(value), True)
-        except Unsaveable:
-            return
+        with suppress(Unsaveable):
+            self.hand_in(key, values.pickled(value), quick)
+
+    def hand_in(self, key: str, data: bytes, quick: bool) -> None:
+        liaison, part = self._liaison, Part(key, 0, data, True)
         held, self.key = self.key, None
         liaison.link.inboxes.pop(key, None)
         if held or liaison.shadowed:

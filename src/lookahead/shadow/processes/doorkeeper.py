@@ -24,7 +24,7 @@ _ANSWER = struct.Struct("Q8xiI")  # The id, an error, and whether to go on with 
 _DESCRIPTOR = struct.Struct("i")
 _WORKING_FOLDER = -100 & 0xFFFFFFFF
 _LONGEST_PATH = 4096
-_MEMORY_DEVICES = 1  # The major number of /dev/null, /dev/zero and /dev/urandom.
+MEMORY_DEVICES = 1  # The major number of /dev/null, /dev/zero and /dev/urandom.
 
 
 class Doorkeeper:
@@ -76,12 +76,20 @@ class Doorkeeper:
 
     def _answer(self, listener: int) -> None:
         with contextlib.suppress(OSError):  # The thread that asked may have been interrupted or killed.
-            number, thread, call, first, second, *_ = _QUESTION.unpack(
-                fcntl.ioctl(listener, _RECEIVE, bytes(_QUESTION.size))
-            )
+            number, thread, call, first, second, *_ = take_question(listener)
             folder, address = (first, second) if call == self._openat_number else (_WORKING_FOLDER, first)
             is_refused = _leads_to_stream(thread, folder & 0xFFFFFFFF, address)
-            fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, -errno.EPERM * is_refused, not is_refused))
+            give_answer(listener, number, errno.EPERM * is_refused)
+
+
+def take_question(listener: int) -> tuple[int, ...]:
+    """Return the id of a system call that waits for an answer, its thread, its number and its six arguments."""
+    return _QUESTION.unpack(fcntl.ioctl(listener, _RECEIVE, bytes(_QUESTION.size)))
+
+
+def give_answer(listener: int, question: int, error: int) -> None:
+    """Have the call fail with this error, or with 0 go on."""
+    fcntl.ioctl(listener, _SEND, _ANSWER.pack(question, -error, not error))
 
 
 def _leads_to_stream(thread: int, folder: int, address: int) -> bool:
@@ -97,5 +105,5 @@ def _leads_to_stream(thread: int, folder: int, address: int) -> bool:
     except (OSError, OverflowError):
         return False  # The call itself will find that nothing is there.
     if S_ISCHR(status.st_mode):
-        return posix.major(status.st_rdev) != _MEMORY_DEVICES
+        return posix.major(status.st_rdev) != MEMORY_DEVICES
     return not (S_ISREG(status.st_mode) or S_ISDIR(status.st_mode))

@@ -9,10 +9,11 @@ import functools
 import mmap
 import os
 import time
+from typing import Any
 
 from lookahead.shadow.processes.protocol import Filters
 
-_COMPUTING = """
+COMPUTING = """
     access arch_prctl brk clock_getres clock_gettime clock_nanosleep clone close close_range dup dup2 dup3 exit
     exit_group faccessat faccessat2 fadvise64 fstat fstatfs futex get_mempolicy getcpu getcwd getdents64 getegid
     geteuid getgid getitimer getpid getppid getrandom getrusage gettid gettimeofday getuid lseek lstat madvise mbind
@@ -21,8 +22,8 @@ _COMPUTING = """
     sched_yield select set_robust_list setitimer sigaltstack stat statfs statx sysinfo time times uname wait4 waitid
     write writev memfd_create
 """.split()
-_COMPUTING += "fork pipe set_tid_address".split()  # What musl calls, where glibc calls `clone` and `pipe2`.
-_NETWORK = """
+COMPUTING += "fork pipe set_tid_address".split()  # What musl calls, where glibc calls `clone` and `pipe2`.
+NETWORK = """
     bind connect epoll_create1 epoll_ctl epoll_pwait epoll_wait eventfd2 getpeername getsockname getsockopt ioctl
     recvfrom recvmsg sendmmsg sendmsg sendto setsockopt shutdown socket socketpair
 """.split()
@@ -36,6 +37,15 @@ _CHANGES = """
 """.split()
 """In a lane these do nothing, and report success."""
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+
+
+def export(rules: Any) -> bytes:
+    """Return the program of a `pyseccomp.SyscallFilter`."""
+    source, sink = os.pipe()
+    with open(sink, "wb") as file:
+        rules.export_bpf(file)
+    with open(source, "rb") as file:
+        return file.read()
 
 
 @functools.cache
@@ -73,13 +83,6 @@ def compile_filters() -> Filters:
             rules.add_rule(seccomp.ALLOW, "clock_gettime", seccomp.Arg(0, seccomp.EQ, clock))
         return export(rules)
 
-    def export(rules: seccomp.SyscallFilter) -> bytes:
-        source, sink = os.pipe()
-        with open(sink, "wb") as file:
-            rules.export_bpf(file)
-        with open(source, "rb") as file:
-            return file.read()
-
     refuse, opens = seccomp.ERRNO(errno.EPERM), seccomp.SyscallFilter(seccomp.ALLOW)
     with contextlib.suppress(OSError):  # A kernel before 5.0 has no listeners, and loading this then fails too.
         for name in "openat", "open":
@@ -88,9 +91,9 @@ def compile_filters() -> Filters:
     for name in _CHANGES:
         lanes.add_rule(seccomp.ERRNO(0), name)
     return Filters(
-        snapshot=program(refuse, [*_COMPUTING, *_NETWORK, "kill", "seccomp"]),
-        passes=program(refuse, [*_COMPUTING, "recvmsg"]),  # By that a lane is handed its connection to the agent.
-        closed=program(seccomp.KILL_PROCESS, [*_COMPUTING, *_NETWORK]),  # A refusal must not shape its result.
+        snapshot=program(refuse, [*COMPUTING, *NETWORK, "kill", "seccomp"]),
+        passes=program(refuse, [*COMPUTING, "recvmsg"]),  # By that a lane is handed its connection to the agent.
+        closed=program(seccomp.KILL_PROCESS, [*COMPUTING, *NETWORK]),  # A refusal must not shape its result.
         opens=export(opens),
         lanes=export(lanes),
         seccomp_number=seccomp.resolve_syscall(seccomp.Arch.NATIVE, "seccomp"),

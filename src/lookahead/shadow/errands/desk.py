@@ -1,0 +1,72 @@
+"""The socket at which errands are handed in. A connection carries one order, and then its outcome or nothing.
+
+The caller's hanging up cancels the errand.
+"""
+
+from __future__ import annotations
+
+import _socket
+import marshal
+from typing import Any
+
+from lookahead.process import proc
+from lookahead.shadow.errands.orders import LARGEST, PREFIX
+
+addresses: dict[str, bytes] = {}
+"""Of the desks, by the kind of mark that each serves. Forks inherit it."""
+_SIZE_BYTES = 8
+
+
+def listen(*kinds: str) -> _socket.socket:
+    listener = _socket.socket(_socket.AF_UNIX)
+    listener.setblocking(True)
+    listener.bind(b"")  # The kernel picks an abstract address.
+    listener.listen(512)
+    addresses.update(dict.fromkeys(kinds, listener.getsockname()))
+    return listener
+
+
+def accept(listener: _socket.socket) -> _socket.socket:
+    """Wait for a caller. Abstract addresses have no permissions, so other users are turned away here."""
+    while True:
+        caller = _socket.socket(fileno=listener._accept()[0])  # type: ignore[attr-defined]
+        if proc.own_peer(caller) > 0:
+            caller.setblocking(True)
+            return caller
+        caller.close()
+
+
+def read_order(caller: _socket.socket) -> Any:
+    """Return the kind of an errand, and its order."""
+    return marshal.loads(_receive(caller))
+
+
+def send(link: _socket.socket, data: bytes) -> None:
+    link.sendall(len(data).to_bytes(_SIZE_BYTES) + data, _socket.MSG_NOSIGNAL)
+
+
+def fetch(packed: bytes) -> bytes | None:
+    """Have a packed errand made, and return its outcome if it has one."""
+    order, link = packed.removeprefix(PREFIX), _socket.socket(_socket.AF_UNIX)
+    try:
+        link.setblocking(True)
+        link.connect(addresses[marshal.loads(order)[0]])
+        send(link, order)
+        return outcome if len(outcome := _receive(link)) <= LARGEST else None
+    except (EOFError, KeyError, OSError):
+        return None
+    finally:
+        link.close()
+
+
+def _receive(link: _socket.socket) -> bytes:
+    return _read(link, int.from_bytes(_read(link, _SIZE_BYTES)))
+
+
+def _read(link: _socket.socket, size: int) -> bytes:
+    data = bytearray()
+    while len(data) < size:
+        if not (piece := link.recv(min(size - len(data), 1 << 20))):
+            raise EOFError
+        data += piece
+    return bytes(data)

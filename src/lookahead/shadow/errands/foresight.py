@@ -1,0 +1,64 @@
+"""What errands do in a shadow."""
+
+from __future__ import annotations
+
+import os
+import posix
+import sys
+from contextlib import closing
+
+import lookahead
+from lookahead.core import marks
+from lookahead.core.messages import Call
+from lookahead.core.tool_marks import COMMAND, ToolMarks
+from lookahead.shadow.errands import desk
+from lookahead.shadow.errands.orders import Errand, Ran
+from lookahead.shadow.occurrences import reach
+from lookahead.shadow.state import MADE_UP, S
+from lookahead.shadow.tools import ShadowRuntime
+from lookahead.shadow.values import NEVER, Blocked
+
+_LISTENER = 3
+_SERVE = (
+    "import sys; sys.path += sys.argv[2:]; from lookahead.shadow.errands import command_desk; "
+    f"command_desk.serve({_LISTENER}, int(sys.argv[1]))"
+)
+
+
+def open_command_desk(routes: tuple[str, ...]) -> None:
+    """Call in a snapshot, before its sandbox goes up."""
+    if not ToolMarks(routes).has(COMMAND):
+        return
+    ours = os.path.dirname(os.path.dirname(lookahead.__file__))
+    line = [sys.executable, "-I", "-S", "-B", "-c", _SERVE, str(posix.getpid()), ours, *sys.path[1:]]
+    with closing(desk.listen(COMMAND)) as listener:
+        actions = [(os.POSIX_SPAWN_DUP2, listener.fileno(), _LISTENER)]
+        posix.posix_spawn(sys.executable, line, posix.environ, file_actions=actions, setsigmask=())
+
+
+def applies() -> bool:
+    """Tell whether marks cover the call that the shadow has come to. Inside a tool, they do not."""
+    is_pass = type(marks.runtime) is ShadowRuntime
+    return is_pass and not (S.body or S.employer or S.natively or S.is_importing)
+
+
+def outcome_of(errand: Errand) -> bytes:
+    """Return it, or raise `Blocked` until it has come."""
+    if waits := S.unwinding or (S.exchanges[-1].deps if S.exchanges and S.exchanges[-1].key is None else 0):
+        raise Blocked(waits)  # A retry loop has swallowed the stop.
+    if MADE_UP.encode() in (packed := errand.pack()) or S.stand_ins is not None:  # A trial's values are made up too.
+        raise Blocked(NEVER)
+    reached = reach(errand.asked, Call(errand.mark.name, errand.mark.quota, S.line()), errand.reads, closed=packed)
+    if S.exchanges is not None:
+        S.exchanges.append(reached)
+    if reached.key is None:
+        raise Blocked(reached.deps)
+    return S.facts.results[reached.key][0].data
+
+
+def command(errand: Errand) -> Ran:
+    """The same for a command, unless it has looked at a file that the script will have written by then."""
+    ran = Ran.unpack(outcome_of(errand))
+    if S.files and any(os.path.normpath(os.fsdecode(path)) in S.files for path in ran.looks or ()):
+        raise Blocked(S.stop("a command that reads what the script has just written runs in order").deps)
+    return ran
