@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from collections.abc import Iterable
 
 COMMAND, MCP, GRPC = "command", "mcp", "grpc"
-_EXAMPLES = {COMMAND: "command pdftotext *"}
+_EXAMPLES = {COMMAND: "command pdftotext *", MCP: "mcp search_*", GRPC: "grpc /shop.Catalog/Get*"}
 _SHELL_SYNTAX = ";&|<>()$`\n"
 
 

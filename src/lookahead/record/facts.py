@@ -59,6 +59,9 @@ LONGEST_DELAY = Fact("longest delay")  # The most seconds for which a request ha
 USUAL_TARGET = Family("targets of ")  # Of a group of steps: the first one's number, and the name of its target.
 TARGET = Family("target ")  # Of a step: the name of its target, where that is not the group's usual one.
 
+# Processes.
+MARKED_SERVER = Family("marked server ")  # Of an MCP server's start: True, once a marked tool of it has been called.
+
 # Other clients. The rows that a driver has drawn are noted under a name that `Port.name_next` makes.
 ACCEPTED = Fact("accepted")  # The line at which the script accepted a connection.
 SENT_NATIVELY = Fact("native")  # The line at which C code sent something.

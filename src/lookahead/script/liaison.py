@@ -14,6 +14,7 @@ from lookahead.transport import stack
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
+    from typing import Any
 
     from lookahead.core.settings import Settings
     from lookahead.script.boundary.overdue import Overdue
@@ -53,6 +54,7 @@ class Liaison:
         self._journal, self._overdue, self._writes, self._heir = steps.journal, overdue, writes, heir
         self.summons = Summons(steps, link, lambda key, group: self.serve_snapshot(key, group))
         self.effects = effects  # How many calls of each side-effect tool have begun.
+        self.desks: dict[str, Callable[[Any], bytes | None]] = {}  # By kind of mark: what makes its early calls here.
         self.shadowed = False  # A snapshot has been taken.
         self.unread: set[int] = set()  # The steps of the reads in flight that have given the script no body yet.
         self._settled = 0  # How many writes the agent knows to have ended.
@@ -137,6 +139,10 @@ class Liaison:
             with self.steps.quiet, raw.permit:  # The fence's tracer may still be with this thread.
                 from lookahead.shadow.processes import fork
 
+                if self.desks:
+                    from lookahead.shadow.errands import desk
+
+                    desk.open_beside_script(self.desks, self.steps.quiet)
                 fork.snapshot(address, self.scene(key)._replace(group=group))
 
     def scene(self, key: str | None) -> Scene:

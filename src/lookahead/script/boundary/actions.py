@@ -5,10 +5,11 @@ from __future__ import annotations
 import os
 
 from lookahead.core.messages import BILLED
+from lookahead.process.activity import has_other_children
 from lookahead.script.boundary import audit
 from lookahead.script.children import programs
 from lookahead.script.files.paths import absolute
-from lookahead.script.ordering.writes import has_children, is_open
+from lookahead.script.ordering.writes import is_open
 from lookahead.transport.imports import when_imported
 
 TYPE_CHECKING = False
@@ -53,7 +54,7 @@ class Actions:
                 f"a {kind}", is_open(subject) if kind == audit.SOCKET and hasattr(subject, "__weakref__") else None
             )
             if not scope.body:
-                self._writes.outside(has_children if kind == audit.PROCESS else is_open(subject))
+                self._writes.outside(has_other_children if kind == audit.PROCESS else is_open(subject))
         else:
             for path in paths:  # A tool may leave a file open, or return it.
                 self._writes.opening(path)

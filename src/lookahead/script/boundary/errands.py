@@ -43,6 +43,12 @@ class Claim:
         self._key, self._began = "", 0.0
         self.outcome: bytes | None = None
 
+    def arrive(self) -> None:
+        """Account for what the script has done since its last step. This is for a call that is no step itself."""
+        self._parts.waits.entered_call()
+        self._parts.writes.before_step(self._errand.named_reads)
+        self._parts.liaison.tell_settled_writes()
+
     def begin(self) -> Iterator[Any]:
         """Yield until the early outcome is here, or the call may be made."""
         liaison, link, habits = self._parts.liaison, self._parts.liaison.link, self._habits

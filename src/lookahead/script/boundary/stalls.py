@@ -21,9 +21,9 @@ from lookahead.core.identity import OF_PROCESS
 from lookahead.core.marks import hide_runtime_frames
 from lookahead.core.messages import CALM, LEAST_DELAY, Call, Leave, Need, Part
 from lookahead.process import origin
+from lookahead.process.activity import has_children
 from lookahead.process.threads import Local, allocate_lock, are_green, get_ident, starting
 from lookahead.script.boundary import awaited, slot_waits, transfers
-from lookahead.script.ordering.writes import has_children
 from lookahead.script.patches import wrap
 
 TYPE_CHECKING = False

@@ -33,7 +33,7 @@ _SET_UP = (
     "resources/subscribe",
     "resources/unsubscribe",
 )
-_HARMLESS = (
+HARMLESS = (
     *_SET_UP,
     "ping",
     "tools/list",
@@ -71,16 +71,22 @@ def without_errors(output: bytes) -> bytes:
 
 
 class Session:
-    def __init__(self, output: bytes, settle: Callable[[dict[int, str], bool], dict[int, Settled]]) -> None:
+    def __init__(
+        self,
+        output: bytes,
+        settle: Callable[[dict[int, str], bool], dict[int, Settled]],
+        is_marked: Callable[[str], bool] = lambda _: False,
+    ) -> None:
         """`output` is what the old server had written.
 
         `settle` may park. It gets the unanswered requests by place, and whether others may have left any state.
+        `is_marked` tells whether the user has said that a tool only reads.
         """
         messages = _messages(output)
         self._read_only, self._may_have_state = _read_only_tools(messages), False
         self._answered = Counter(_id(one) for one in messages if _is_answer(one))
         self._banner = next((at for at, one in enumerate(messages) if "id" in one), len(messages))
-        self._settle, self._place = settle, 0
+        self._settle, self._is_marked, self._place = settle, is_marked, 0
         self._unanswered: dict[int, tuple[Message, bytes]] = {}
         self._instead: dict[str, list[bytes]] = {}  # By id, what the script gets for the new server's next answers.
         self._input = self._output = b""
@@ -115,19 +121,21 @@ class Session:
                     self._unanswered[self._place] = message, line
             else:
                 self._answered[name] -= 1
-                self._may_have_state |= method not in _HARMLESS and not self._only_reads(message)
+                self._may_have_state |= not self._only_reads(message)
                 if method in _SET_UP:
                     self._instead.setdefault(name, []).append(b"")
         return method in _SET_UP
 
     def _only_reads(self, request: Message) -> bool:
-        params = request.get("params")
-        return request["method"] == "tools/call" and type(params) is dict and params.get("name") in self._read_only
+        return _tool_of(request) in self._read_only or self._is_harmless(request)
+
+    def _is_harmless(self, request: Message) -> bool:
+        return request["method"] in HARMLESS or bool((tool := _tool_of(request)) and self._is_marked(tool))
 
     def _still_wanted(self) -> list[bytes]:
         import json
 
-        doubts = {at: _shown(one) for at, (one, _) in self._unanswered.items() if one["method"] not in _HARMLESS}
+        doubts = {at: _shown(one) for at, (one, _) in self._unanswered.items() if not self._is_harmless(one)}
         settled, lines = self._settle(doubts, self._may_have_state), []
         for at, (message, line) in self._unanswered.items():
             if at in settled and settled[at].done:  # The answer to a ping takes the settled one to the script.
@@ -147,6 +155,11 @@ class Session:
         if _is_answer(message) and (instead := self._instead.get(_id(message))):
             return instead.pop(0)
         return line + b"\n"
+
+
+def _tool_of(request: Message) -> str:
+    params = request.get("params")
+    return str(params.get("name")) if request["method"] == "tools/call" and type(params) is dict else ""
 
 
 def _read_only_tools(messages: list[Message]) -> list[object]:

@@ -8,4 +8,6 @@ program nor use the script's connections, so it only hands the order to a `desk`
 For commands, the desk is a program that the snapshot starts before its sandbox goes up (`command_desk`). It runs each
 under `supervision`, which ends one that is about to change anything, and lists the files that it has looked at. The
 script takes the outcome only if those are still as they were (`looks`), and otherwise runs the command itself.
+
+For MCP and gRPC, the desk is a thread in the script's own process, which has the server's pipes and the channel.
 """

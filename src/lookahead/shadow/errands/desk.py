@@ -7,9 +7,11 @@ from __future__ import annotations
 
 import _socket
 import marshal
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
-from lookahead.process import proc
+from lookahead.process import descriptors, origin, proc
 from lookahead.shadow.errands.orders import LARGEST, PREFIX
 
 addresses: dict[str, bytes] = {}
@@ -34,6 +36,34 @@ def accept(listener: _socket.socket) -> _socket.socket:
             caller.setblocking(True)
             return caller
         caller.close()
+
+
+def open_beside_script(
+    makers: Mapping[str, Callable[[Any], bytes | None]], quiet: AbstractContextManager[None]
+) -> None:
+    """Have threads of this process make these kinds of errand, unless they do already. They work inside `quiet`."""
+
+    def serve(listener: _socket.socket) -> None:
+        with quiet, suppress(OSError):
+            while True:
+                origin.start_relay(make, _out_of_the_way(accept(listener)))
+
+    def make(caller: _socket.socket) -> None:
+        with quiet, suppress(Exception):  # The script then makes the call itself.
+            kind, order = read_order(caller)
+            if outcome := makers[kind](order):
+                send(caller, outcome)
+        with quiet, suppress(OSError):
+            caller.shutdown(_socket.SHUT_RDWR)  # A fork may have a copy.
+            descriptors.release(caller.detach())
+
+    if new := makers.keys() - addresses.keys():
+        origin.start_relay(serve, _out_of_the_way(listen(*new)))
+
+
+def _out_of_the_way(link: _socket.socket) -> _socket.socket:
+    (moved := _socket.socket(fileno=descriptors.keep(link.detach(), is_one_of_many=True))).setblocking(True)
+    return moved
 
 
 def read_order(caller: _socket.socket) -> Any:

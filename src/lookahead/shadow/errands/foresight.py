@@ -6,6 +6,7 @@ import os
 import posix
 import sys
 from contextlib import closing
+from typing import NoReturn
 
 import lookahead
 from lookahead.core import marks
@@ -15,7 +16,7 @@ from lookahead.shadow.errands import desk
 from lookahead.shadow.errands.orders import Errand, Ran
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.state import MADE_UP, S
-from lookahead.shadow.tools import ShadowRuntime
+from lookahead.shadow.tools import ShadowRuntime, unmarked_effect
 from lookahead.shadow.values import NEVER, Blocked
 
 _LISTENER = 3
@@ -54,6 +55,10 @@ def outcome_of(errand: Errand) -> bytes:
     if reached.key is None:
         raise Blocked(reached.deps)
     return S.facts.results[reached.key][0].data
+
+
+def side_effect(what: str) -> NoReturn:
+    raise unmarked_effect(f"{what} is a side effect", "if it only reads, mark it, as in --prefetch 'mcp NAME'")
 
 
 def command(errand: Errand) -> Ran:

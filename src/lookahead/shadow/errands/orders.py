@@ -82,7 +82,9 @@ class Ran(NamedTuple):
 def describe_run(given: Any, options: dict[str, Any]) -> Run | None:
     """Return None for a call that another process cannot make alike, or that `subprocess` is about to refuse."""
     streams = [options.get(name) for name in ("stdin", "stdout", "stderr")]
-    if not _OPTIONS.issuperset(options) or not all(one is None or (type(one) is int and -4 < one < 0) for one in streams):
+    if not _OPTIONS.issuperset(options) or not all(
+        one is None or (type(one) is int and -4 < one < 0) for one in streams
+    ):
         return None
     data, timeout, text = options.get("input"), options.get("timeout"), None
     if (data is not None and streams[0]) or (options.get("capture_output") and any(streams[1:])):

@@ -117,7 +117,9 @@ class Supervisor:
             raise Refused
         os.close(bait)
         printed = [b"" if given else data for given, data in zip((stdout, stderr), output, strict=True)]
-        kept = [_decoded(data, run) if given == PIPE else None for given, data in zip((stdout, stderr), output, strict=True)]
+        kept = [
+            _decoded(data, run) if given == PIPE else None for given, data in zip((stdout, stderr), output, strict=True)
+        ]
         return Ran(code, kept[0], kept[1], (printed[0], printed[1]))
 
     def looks_at(self, path: bytes, is_listing: bool) -> None:
@@ -242,7 +244,9 @@ class Reader(Supervisor):
         self._run, self._asks_locally = run, False
         self._looks: dict[bytes, tuple[bool, looks.Stamp]] = {}
         self._temporary = {os.path.realpath(os.fsencode(path)) for path in (run.env.get("TMPDIR") or "/tmp", "/tmp")}
-        self._passages = [os.path.join(path, b"") for path in (os.path.realpath(os.fsencode(run.cwd)), *self._temporary)]
+        self._passages = [
+            os.path.join(path, b"") for path in (os.path.realpath(os.fsencode(run.cwd)), *self._temporary)
+        ]
         self._made: set[bytes] = set()
 
     def outcome(self) -> Ran:

@@ -15,6 +15,7 @@ from __future__ import annotations
 
 from functools import partial
 
+from lookahead.core.tool_marks import MCP, ToolMarks
 from lookahead.script.calls import package_data
 from lookahead.transport.imports import when_imported
 
@@ -37,6 +38,8 @@ _ADAPTERS = {
     "logging.handlers": "for_logging",
     "grpc._channel": "for_grpc",
     "grpc.aio": "for_grpc_aio",
+    "mcp.client.session": "for_mcp",
+    "mcp.client.stdio": "for_mcp",
     "botocore.auth": "for_botocore",
     "ddtrace.internal.settings._agent": "for_ddtrace",
     "ddtrace.internal.writer.writer": "for_ddtrace",
@@ -46,8 +49,10 @@ _ADAPTERS = {
 
 
 def install(crossings: Crossings, fence: Fence) -> None:
+    marks = ToolMarks(crossings.liaison.settings.routes)
     for name, adapter in _ADAPTERS.items():
-        when_imported(name, partial(_adapt, crossings, fence, adapter))
+        if adapter != "for_mcp" or marks.has(MCP):
+            when_imported(name, partial(_adapt, crossings, fence, adapter))
 
 
 def _adapt(crossings: Crossings, fence: Fence, adapter: str, module: ModuleType) -> None:
