@@ -9,13 +9,14 @@ from typing import NamedTuple
 
 from lookahead.agent.guesses import Guesses
 from lookahead.agent.lanes.course import Course
+from lookahead.agent.lanes.errands import Errands
 from lookahead.agent.lanes.samples import StandIns, quotes
 from lookahead.agent.peers import Peer
 from lookahead.core import misses
 from lookahead.core.identity import fences_of
 from lookahead.core.messages import Part, Request, error_of
 from lookahead.core.misses import Cause
-from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, OpenLane
+from lookahead.shadow.lanes.protocol import CHECKER, LEADER, Answered, Asked, Awaits, OpenLane
 from lookahead.shadow.processes.protocol import MADE_UP
 
 FIRST_WIDTH = GROWTH = 4
@@ -80,7 +81,7 @@ class Sweep:
         self._may_start, self._reach, megabytes, self.is_early, fickle = limits
         self.fickle = set(fickle)
         self._chained: set[int] = set()  # Places at which the leader's requests have quoted a stand-in.
-        self.course = Course()
+        self.course, self._errands = Course(), Errands(guesses, results)
         self.place = 0  # Of the script's own request.
         self._last_asked = ""  # The digest of the last request that the leader has gone past.
         self._leader, self._checker = _Walker(), _Walker()
@@ -127,6 +128,7 @@ class Sweep:
 
     def close(self) -> None:
         self._give_up(list(self.open))
+        self._errands.close()
         self.keeper.close()
 
     # News of the real thread and of its calls.
@@ -134,7 +136,7 @@ class Sweep:
     def reached(self, key: str) -> None:
         self._seen.add(key)
         self.course.script_reached(key)
-        self._unforeseen += 1
+        self._unforeseen += not self._errands.reached(key)
         if place := self.open.pop(key, None):
             self._hits[not place[1]] += 1
             self._unforeseen, self._reached_item = 0, place[0]
@@ -144,6 +146,7 @@ class Sweep:
         self._advance()
 
     def arrived(self, key: str, parts: tuple[Part, ...]) -> None:
+        self._errands.arrived(key, parts)
         if any(map(error_of, parts)):
             self._end_lanes(lambda lane: lane.awaits == key)
         elif key in self.open:
@@ -173,6 +176,11 @@ class Sweep:
             lane.asked, self._lane_megabytes = asked, max(self._lane_megabytes, asked.megabytes)
             self._end_lanes(list(self._lanes.values())[self._most_lanes() :].__contains__)
         self._advance()
+
+    def fetch(self, peer: Peer, fetch: Awaits) -> None:
+        as_request = Request("", "", (), fetch.packed)
+        is_nonsense = MADE_UP.encode() in fetch.packed or self._stand_ins.are_quoted_in(as_request)
+        self._errands.fetch(peer, fetch, is_nonsense, 1 + len(self.open))
 
     def halted(self, peer: Peer, cause: Cause) -> None:
         """Note why a process is about to end."""

@@ -26,6 +26,16 @@ def note_method(channel: Any, method: Any) -> None:
     method._lookahead_channel = channel
 
 
+def server_of(marks: ToolMarks, method: Any) -> int | str | None:
+    """Return the port or the socket's path to which a method's calls go, if a mark covers them."""
+    name, target = method._method.decode(), method._target.decode()
+    if not marks.find(GRPC, name, name[1:]):
+        return None
+    if target.startswith("unix:"):
+        return str(target.removeprefix("unix:").removeprefix("//"))
+    return int(port) if (port := target.rpartition(":")[2]).isdecimal() else 443
+
+
 def describe(marks: ToolMarks, method: Any, request: Any, args: Any, options: dict[str, Any]) -> Errand | None:
     """Return the errand for this call of a method, if a mark covers it."""
     name, number = method._method.decode(), getattr(getattr(method, "_lookahead_channel", 0), "_lookahead_number", 0)

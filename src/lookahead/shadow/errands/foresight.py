@@ -13,7 +13,8 @@ from lookahead.core import marks
 from lookahead.core.messages import Call
 from lookahead.core.tool_marks import COMMAND, ToolMarks
 from lookahead.shadow.errands import desk
-from lookahead.shadow.errands.orders import Errand, Ran
+from lookahead.shadow.errands.orders import Errand, Ran, Run
+from lookahead.shadow.lanes.runtime import LaneRuntime
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.state import MADE_UP, S
 from lookahead.shadow.tools import ShadowRuntime, unmarked_effect
@@ -39,12 +40,13 @@ def open_command_desk(routes: tuple[str, ...]) -> None:
 
 def applies() -> bool:
     """Tell whether marks cover the call that the shadow has come to. Inside a tool, they do not."""
-    is_pass = type(marks.runtime) is ShadowRuntime
-    return is_pass and not (S.body or S.employer or S.natively or S.is_importing)
+    return isinstance(marks.runtime, ShadowRuntime) and not (S.body or S.employer or S.natively or S.is_importing)
 
 
 def outcome_of(errand: Errand) -> bytes:
-    """Return it, or raise `Blocked` until it has come."""
+    """Return it, or raise `Blocked` until it has come. A lane waits for it, and ends if there is none."""
+    if isinstance(marks.runtime, LaneRuntime):
+        return marks.runtime.outcome_of(errand) or S.finish(False)
     if waits := S.unwinding or (S.exchanges[-1].deps if S.exchanges and S.exchanges[-1].key is None else 0):
         raise Blocked(waits)  # A retry loop has swallowed the stop.
     if MADE_UP.encode() in (packed := errand.pack()) or S.stand_ins is not None:  # A trial's values are made up too.
@@ -63,6 +65,10 @@ def side_effect(what: str) -> NoReturn:
 
 def command(errand: Errand) -> Ran:
     """The same for a command, unless it has looked at a file that the script will have written by then."""
+    if isinstance(marks.runtime, LaneRuntime):  # With no outcome, it is taken to succeed, as any command is there.
+        if outcome := marks.runtime.outcome_of(errand):
+            return Ran.unpack(outcome)
+        return Ran(0, *[MADE_UP if Run(*errand.order).text else MADE_UP.encode()] * 2)
     ran = Ran.unpack(outcome_of(errand))
     if S.files and any(os.path.normpath(os.fsdecode(path)) in S.files for path in ran.looks or ()):
         raise Blocked(S.stop("a command that reads what the script has just written runs in order").deps)

@@ -20,7 +20,7 @@ from lookahead.core import marks
 from lookahead.core.messages import Call, Part, Request
 from lookahead.shadow.lanes import descriptors, world
 from lookahead.shadow.lanes.loops import Stacks
-from lookahead.shadow.lanes.protocol import CHECKER, EARLY_KEEPER, KEEPER, LEADER, Answered, Asked, Halted
+from lookahead.shadow.lanes.protocol import CHECKER, EARLY_KEEPER, KEEPER, LEADER, Answered, Asked, Awaits, Halted
 from lookahead.shadow.lanes.runtime import LaneRuntime, frames
 from lookahead.shadow.lanes.start import keeping_event_loop
 from lookahead.shadow.processes import forking, sandbox
@@ -77,7 +77,7 @@ class _Walker:
 
     def take_over(self, scene: Scene) -> None:
         """Put this process in the place of the script's runtime."""
-        marks.runtime = LaneRuntime(scene, self.ask)
+        marks.runtime = LaneRuntime(scene, self.ask, self.fetch)
         world.end_at_the_unknown(lambda reason: self._halt(reason, ((one, one.f_lineno) for one in frames())))
         before_exit_handlers: Any = vars(threading)["_register_atexit"]
         before_exit_handlers(self._halt, "on stand-in answers, lanes came to the script's end and met no more calls")
@@ -96,6 +96,10 @@ class _Walker:
             answer = self._hear()
         sandbox.limit_cpu(int(self._spent) + _CPU_SECONDS)
         return answer.parts
+
+    def fetch(self, key: str, call: Call, packed: bytes) -> tuple[Part, ...]:
+        send(self._link, Awaits(key, call, packed))
+        return self._hear().parts
 
     def end(self) -> NoReturn:
         """Run no more of the script. Lanes would die with the leader, so that waits for them."""

@@ -27,6 +27,15 @@ class Asked(NamedTuple):
 
 
 @record
+class Awaits(NamedTuple):
+    """From a process that has come to an errand. It waits for `Answered`, which has no parts if there is no outcome."""
+
+    key: str
+    call: Call
+    packed: bytes
+
+
+@record
 class Halted(NamedTuple):
     """From a process that can run no more of the script."""
 

@@ -24,6 +24,7 @@ from lookahead.transport import digests, telemetry
 
 if TYPE_CHECKING:
     from lookahead.core.marks import Exchange
+    from lookahead.shadow.errands.orders import Errand
 
 _BLOCKED = 0.04
 _RECEIPT = b'{"id": "%s"}' % MADE_UP.encode()
@@ -119,11 +120,16 @@ class LaneRuntime(ShadowRuntime):
 
     _is_lane = True
 
-    def __init__(self, scene: Scene, ask: Callable[[str, Call, Request], tuple[Part, ...]]) -> None:
+    def __init__(
+        self,
+        scene: Scene,
+        ask: Callable[[str, Call, Request], tuple[Part, ...]],
+        fetch: Callable[[str, Call, bytes], tuple[Part, ...]],
+    ) -> None:
         super().__init__(scene.routes, lambda function, args, kwargs: function(*args, **kwargs))
         assert scene.lanes
         self._ask, self._line, self._first_key = ask, scene.lanes.line, scene.lanes.key
-        self._last_answered = _idleness()
+        self._fetch, self._last_answered = fetch, _idleness()
         if scene.lanes.tool:
             S.body = _Inherited(scene.lanes.tool, scene.lanes.reads)
 
@@ -161,14 +167,26 @@ class LaneRuntime(ShadowRuntime):
             S.finish(False)
         call = call._replace(line=body.line if isinstance(body := S.body, _Call) else self._line())
         reads += self._routes.unmarked_reads(request, call.quota, S.body.tool if S.body else None)
-        (idle, blocks), (idle_before, blocks_before) = _idleness(), self._last_answered
-        if blocks > blocks_before and idle - idle_before > _BLOCKED:
-            S.ledger.pause()  # The script has waited by other means than a sleep, so no later lookup goes early.
+        self._note_wait()
         key = self._first_key or S.ledger.next_key(transport.digest_of(request), reads, (call.tool, call.line, ""))
         self._first_key = None
         parts = self._ask(key, call, request)
         self._last_answered = _idleness()
         return parts
+
+    def outcome_of(self, errand: Errand) -> bytes | None:
+        """Wait for an errand's real outcome. Return None if it does not start early."""
+        self._note_wait()
+        call = Call(errand.mark.name, errand.mark.quota, self._line())
+        key = S.ledger.next_key(errand.asked, errand.reads, (call.tool, call.line, ""))
+        parts = self._fetch(key, call, errand.pack())
+        self._last_answered = _idleness()
+        return parts[0].data if parts else None
+
+    def _note_wait(self) -> None:
+        (idle, blocks), (idle_before, blocks_before) = _idleness(), self._last_answered
+        if blocks > blocks_before and idle - idle_before > _BLOCKED:
+            S.ledger.pause()  # The script has waited by other means than a sleep, so no later lookup goes early.
 
     def sleep(self, seconds: float) -> None:
         """The script's own sleeps take their time, so that its calls keep the pace that it has set."""

@@ -85,7 +85,7 @@ class Fence:
         self._guard: Guard | None = None
         self._heir: Heir | None = None
         self._sockets = Sockets()
-        self.know = self._sockets.know
+        self.know, self.recorded_servers = self._sockets.know, self._sockets.recorded
         self._kept = Kept(self._sending_on_kept, lambda: steps.scope.get().body)
         self.connecting_in_chore = self._kept.opening_in_chore
         self._collectors: list[object] = []

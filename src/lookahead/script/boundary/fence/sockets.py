@@ -26,6 +26,7 @@ class Sockets:
     def __init__(self) -> None:
         self._known: dict[int, int] = {}  # By descriptor: the inode of a socket whose sends are accounted for.
         self._sent: dict[int, object] = {}  # By inode: how much each other one had sent.
+        self.recorded: set[int | str] = set()  # The ports and paths of servers to which each send is a recorded call.
 
     def know(self, fd: int) -> None:
         with suppress(OSError, OverflowError):
@@ -49,6 +50,8 @@ class Sockets:
         try:
             if not (peer := borrowed.getpeername()):  # One of a pair.
                 self._known[fd] = status.st_ino
+            elif (peer[1] if isinstance(peer, tuple) else peer) in self.recorded:
+                return
             elif is_harmless(_socket.AF_INET if isinstance(peer, tuple) else _socket.AF_UNIX, peer):
                 return
             elif (
