@@ -22,7 +22,7 @@ _NO_STALLS = {
     "script.ordering.brief_waits": "has_waited_since = lambda *_: False",
     "shadow.pauses": "times_blocked = lambda: 0",
     "shadow.lanes.runtime": "_BLOCKED = 1000",
-    "script.calls.body": "_AGENT_STARTS_IN = 60",  # Until then, a tool's first call waits for the sidecar.
+    "script.liaison": "_AGENT_STARTS_IN = 60",  # Until then, a tool's first call waits for the sidecar.
 }
 _STALLED_WATCH = """
 class Watch(Watch):

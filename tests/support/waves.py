@@ -46,7 +46,7 @@ if late := int(os.environ.get("SNAPSHOT_AFTER", 0)):
 UNTIMED = {
     "agent.policy": "PATIENCE *= 1e9",
     "agent.trials": "Trials.is_due = lambda *_: False",
-    "script.calls.body": "_AGENT_STARTS_IN = 60",
+    "script.liaison": "_AGENT_STARTS_IN = 60",
 }
 # A pass that has seen only some answers of a wave may rightly bet on the rest. So its sure calls start as usual, and
 # its doubtful ones wait for a pass that has seen them all.

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from lookahead.shadow.processes.fork import Scene
     from lookahead.transport import Handover
 
+_AGENT_STARTS_IN = 2.0
 _SUMMON_AGAIN = 0.02
 _LATE = 0.1  # The longest that news of quick tools waits for company.
 
@@ -124,6 +125,10 @@ class Liaison:
                 self.summons.send(key)
             else:
                 return link.wait(ready, deadline, topic)
+
+    def await_agent(self) -> None:
+        """Give the agent time to ask for a snapshot, before a call during which none can be taken."""
+        self.link.wait(lambda: self.link.snapshot, monotonic() + _AGENT_STARTS_IN)
 
     def serve_snapshot(self, key: str | None, group: tuple[str, ...] = ()) -> None:
         """Fork a snapshot if the agent wants one. `key` is that of the call in which the script is waiting."""

@@ -1,4 +1,4 @@
-"""Marked commands, MCP calls and gRPC calls that lanes come to. No stand-in fits those, so each gets its real outcome."""
+"""Marked commands, MCP calls and gRPC calls that lanes come to. No stand-in fits those, so each is really made."""
 
 from __future__ import annotations
 

@@ -19,7 +19,6 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
     from lookahead.shadow.errands.orders import Errand
 
-_AGENT_STARTS_IN = 2.0
 _habits: dict[str, Habits] = {}  # By mark.
 
 
@@ -61,7 +60,7 @@ class Claim:
             link.poll()
             if awaits:
                 habits.awaited = True
-                link.wait(lambda: link.snapshot, monotonic() + _AGENT_STARTS_IN)
+                liaison.await_agent()
             if is_main:
                 liaison.serve_snapshot(key)
         # An offer may be on its way. To ask would cost a quick call too much.

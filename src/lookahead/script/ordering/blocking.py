@@ -171,6 +171,8 @@ def _futures(waits: Waits, futures: Any) -> None:
             waits.goes_on()
             if _has_only_waited(waits, future):
                 waits.happens(for_main=True)
+            elif _is_loop_idle():  # A task awaits the job, as by `to_thread`. That is like awaiting its call.
+                waits.restart(for_main=True)
         return method(future, *args, **kwargs)
 
     wrap(futures.Future, "set_result")(end)
@@ -181,6 +183,16 @@ def _futures(waits: Waits, futures: Any) -> None:
         initialise(future)
         if origin.modules() <= {"asyncio", "concurrent"} and origin.users_frame():
             jobs[identity(future)] = future
+
+
+def _is_loop_idle() -> bool:
+    """Tell whether the main thread is in an event loop that has nothing to do."""
+    names = set()
+    with origin.main_frame() as frame:
+        while frame and not origin.is_users(frame.f_code.co_filename):
+            names.add(frame.f_code.co_qualname)
+            frame = frame.f_back
+    return "BaseEventLoop._run_once" in names and "Handle._run" not in names and "EpollSelector.select" in names
 
 
 def _select(waits: Waits, select: Any) -> None:

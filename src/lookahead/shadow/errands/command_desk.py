@@ -1,4 +1,4 @@
-"""The program that runs a shadow's commands. A snapshot starts it, so it has the script's user and view of the machine."""
+"""The program that runs a shadow's commands. A snapshot starts it, so it has the script's user, and no more rights."""
 
 from __future__ import annotations
 

@@ -14,7 +14,7 @@ from typing import Any
 from lookahead.process import descriptors, origin, proc
 from lookahead.shadow.errands.orders import LARGEST, PREFIX
 
-addresses: dict[str, bytes] = {}
+addresses: dict[str, Any] = {}
 """Of the desks, by the kind of mark that each serves. Forks inherit it."""
 _SIZE_BYTES = 8
 

@@ -1,4 +1,4 @@
-"""gRPC calls with one request and one response. Early ones go through the script's own channel, with its credentials."""
+"""Unary gRPC calls. Early ones go through the script's own channel, with its credentials."""
 
 from __future__ import annotations
 

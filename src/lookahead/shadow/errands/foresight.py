@@ -68,7 +68,7 @@ def command(errand: Errand) -> Ran:
     if isinstance(marks.runtime, LaneRuntime):  # With no outcome, it is taken to succeed, as any command is there.
         if outcome := marks.runtime.outcome_of(errand):
             return Ran.unpack(outcome)
-        return Ran(0, *[MADE_UP if Run(*errand.order).text else MADE_UP.encode()] * 2)
+        return Ran(0, output := MADE_UP if Run(*errand.order).text else MADE_UP.encode(), output)
     ran = Ran.unpack(outcome_of(errand))
     if S.files and any(os.path.normpath(os.fsdecode(path)) in S.files for path in ran.looks or ()):
         raise Blocked(S.stop("a command that reads what the script has just written runs in order").deps)

@@ -101,7 +101,7 @@ class Supervisor:
         os.write(baiting, b"\n")
         os.close(baiting)
         stdin, stdout, stderr = run.streams
-        start = functools.partial(
+        start: Callable[[], subprocess.Popen[Any]] = functools.partial(
             subprocess.Popen, run.words, shell=run.shell, executable=run.executable, cwd=run.cwd, env=run.env,
             stdin=stdin or bait, stdout=stdout or PIPE, stderr=stderr or PIPE, preexec_fn=os.setpgrp,
         )  # fmt: skip

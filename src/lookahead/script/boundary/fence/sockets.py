@@ -50,9 +50,9 @@ class Sockets:
         try:
             if not (peer := borrowed.getpeername()):  # One of a pair.
                 self._known[fd] = status.st_ino
-            elif (peer[1] if isinstance(peer, tuple) else peer) in self.recorded:
-                return
-            elif is_harmless(_socket.AF_INET if isinstance(peer, tuple) else _socket.AF_UNIX, peer):
+            elif (peer[1] if isinstance(peer, tuple) else peer) in self.recorded or is_harmless(
+                _socket.AF_INET if isinstance(peer, tuple) else _socket.AF_UNIX, peer
+            ):
                 return
             elif (
                 isinstance(peer, tuple)
