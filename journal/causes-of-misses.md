@@ -46,3 +46,18 @@ and two from the third.
 - The gateway notes the allowance once for each quota, not for each call. A cluster's quota is not in the run's settings,
   so a run that met both may be told of the allowance only.
 - An unknown value does not carry the stop that made it. Of two stops in one gap, the first is blamed.
+
+## Causes that were still wrong
+
+These were found by reading `explain` for scripts whose true cause was known.
+
+| It said | The truth | Rule now |
+|---|---|---|
+| 20 calls needed an earlier result | Their chains' first calls had been found, and not started | A chain's links take its head's cause, if the head was found. With any other cause, one misjudged link would mislabel a whole true chain. |
+| Raise the quota | None was set: the server had refused calls | Such a wait has a heading of its own, and no advice |
+| The call waited for a sleep | A lookup on this machine followed a file's change | A cause of its own, with the mark to write |
+| Only lanes can look ahead here | Passes had, too slowly | Not said of a line where a pass has started a call |
+| Mark that work as pure, or make calls over HTTP | The script waited for a core | The kernel's count of that wait is saved with the run |
+| Lower `--max-waste` | Sure calls had gone stale | Advised only for guessed branches |
+| The request does not quote the earlier result | It names it as `previous_response_id` | A stored answer's id is a quotation |
+| The cause is not known | The script's framework had ten calls in flight by itself | Said if another call was awaited |

@@ -12,3 +12,21 @@ A model that looked for lost overlap wrote one script for each, and found its ca
 | An object that makes up attributes | The type is asked for `nbytes` first | 13.6 | 14.2 | 3.1 | 2.5 |
 
 Each rule is the first that was tried. The deletions stay at 70% of the best, and were not looked into further.
+
+## The rest of those scripts
+
+| Script | Rule | Plain | Before | After | Best |
+|---|---|---|---|---|---|
+| `DataFrame.apply` with a side effect in an earlier row | If redoing a library's loop does not come to the call in progress, the next pass gives the earlier items unknown values, and resumes at the item whose arguments the live frame holds. | 34.8 | 30.7 | 9.4 | 8.7 |
+
+Redoing stays the first choice, since it gives the earlier items' real values. A library that needs a real value from its callback, as `numpy.apply_along_axis` does, still hides its later items.
+
+Two scripts stay short of 80% of their best:
+
+- **A lookup that always gets a 502.** Each of four is made again when the script reaches it, which takes 1 s in all. To hand over a guess's failure would close that. It was
+  rejected: a server that fails at first and recovers would give the script an error that it would not get under Python.
+- **Twenty chains of four calls in the Agents SDK** take 11.9 s, for a best of 7.8 s and 84.6 s in order. The allowance of 48 unconfirmed calls in a program's first run costs 0.9 s of that. Passes take
+  4.2 s of CPU in one process, since each answer reruns its chain from the start.
+
+Inspect, with 40 samples and ten connections, lost 0.6 to 1.4 s to one timer. Its server ticks ten times a second, and each tick beside a late call searched the heap for who could end the wait.
+A library's task now keeps that verdict while it waits at the same place. What is left is spread out: two or three forks at 0.2 s each and the page faults after them, the notes on its SQLite buffer, and its clock readings.

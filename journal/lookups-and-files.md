@@ -61,3 +61,14 @@ Looking through every process's mounts was rejected: on most machines some servi
 
 New files still hold lookups back, since a server may only ask whether one exists. One sound rule is left to try. A failed look leaves an entry in the kernel's cache of names, which
 `openat2` with `RESOLVE_CACHED` can see. It needs proof that no entry was evicted, and the runtime's own looks at a path would have to leave none. It was not built.
+
+## SQLite, and why new files still count
+
+A commit always passed for read, because SQLite reads the file's header at the start of each transaction. Before a lookup, the script's descriptors for an open database now get
+`O_NOATIME`, and so do the shadow's. The rule for other files then applies unchanged. A server in the script's own process would share such a descriptor, so a listener that has one is not trusted.
+The loop above takes 2.5 s, where it took 7.1 s and Python takes 6.8 s. Each snapshot read the header too, through a descriptor of its own. Until that was found by `strace`, trust never lasted two lookups.
+
+A database in WAL mode still counts: a server may read pages from the main file, whose time of access moves only after a checkpoint. So does one that is opened anew for each commit.
+
+The kernel's cache of names was weighed again for new files, and rejected. It must be probed before the file is made, while early lookups are in flight. One that looks between the probe and
+the creation leaves no trace, so the rule would be no proof. Asking those again would keep it sound, but needs the agent to know when each file was made.

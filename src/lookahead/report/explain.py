@@ -52,7 +52,7 @@ _KINDS = {
     **dict.fromkeys((misses.TIED, misses.CARRIED, misses.NO_SAMPLE), "chain"),
     **dict.fromkeys((misses.VARIES, misses.LANES_WRONG, misses.NOT_FOR_LANES, misses.LANES_BEHIND), "stop"),
     **dict.fromkeys((misses.UNKNOWN, misses.UNFORESEEN), "unrecorded"),
-    **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER, misses.FILES), "order"),
+    **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER, misses.FILES, misses.SIDE_BY_SIDE), "order"),
     **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH), "stop"),
     **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD, misses.NARROW, misses.QUICK), "limit"),
 }
@@ -190,7 +190,10 @@ def _unseen(spans: Sequence[Span], began: float, ended: float, cpu: float | None
             f"for {seconds:.1f} s the script was in no call: it {'was queued, computed, ' * (cpu is None)}slept, or "
             "waited for a core, or for a process or a connection whose traffic lookahead cannot see, as a tool server's"
         )
-        remedy = "If it made calls there, make them over HTTP from the script's own process."
+        remedy = (
+            "A command, an MCP tool or a gRPC method that only reads can be marked, as by --prefetch 'command wc *', "
+            "'mcp search' or 'grpc /shop.Catalog/Get'. Make other calls over HTTP from the script's own process."
+        )
         yield Finding("unseen", "", seconds, what, remedy)
 
 

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
+from weakref import WeakKeyDictionary
 
 from lookahead.process import origin
 from lookahead.script.boundary import flow
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
     from lookahead.script.threads.strands import Strands
 
 _MOST_OBJECTS = 200_000  # With more than these in reach, anything is taken to be.
+_late_at: WeakKeyDictionary[object, object] = WeakKeyDictionary()
+"""By task of a library: where it has waited for something late. One that ticks there would search the heap each time."""
 _RUNTIME = "lookahead.script."
 _BLOCKING = {
     "Condition.wait",
@@ -34,6 +37,16 @@ _BLOCKING = {
 
 def may_be_late(subject: object, calls: list[Times], strands: Strands, waiter: object) -> bool:
     """`calls` are those that have waited. The `waiter` for the `subject` is a task, or a thread's identifier."""
+    frames = list(_inward(waiter.get_coro())) if hasattr(waiter, "get_coro") else []
+    if not frames or any(origin.is_users(frame.f_code.co_filename) for frame in frames):
+        return _search(subject, calls, strands, waiter)
+    place = [(frame.f_code, frame.f_lasti) for frame in frames]
+    if _late_at.get(waiter) != place and _search(subject, calls, strands, waiter):
+        _late_at[waiter] = place
+    return _late_at.get(waiter) == place
+
+
+def _search(subject: object, calls: list[Times], strands: Strands, waiter: object) -> bool:
     makers = [made for call in calls if (made := call.made()) is not None]
     first_end = min(call.ended for call in calls)
     main = sys.modules["threading"].main_thread().ident if any(call.makers == (0,) for call in calls) else None
