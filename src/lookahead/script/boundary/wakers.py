@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 _MOST_OBJECTS = 200_000  # With more than these in reach, anything is taken to be.
 _late_at: WeakKeyDictionary[object, object] = WeakKeyDictionary()
-"""By task of a library: where it has waited for something late. One that ticks there would search the heap each time."""
+"""By task of a library: where it has waited for something late. One that ticks would search the heap each time."""
 _RUNTIME = "lookahead.script."
 _BLOCKING = {
     "Condition.wait",
