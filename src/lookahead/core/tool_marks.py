@@ -13,7 +13,10 @@ if TYPE_CHECKING:
     from collections.abc import Iterable
 
 COMMAND, MCP, GRPC = "command", "mcp", "grpc"
+REHEARSE = "rehearse"
+"""With this word at its end, a command's mark is of this kind. To the script, the command stays a side effect."""
 _EXAMPLES = {COMMAND: "command pdftotext *", MCP: "mcp search_*", GRPC: "grpc /shop.Catalog/Get*"}
+_OPTIONS = "quota=", "reads="
 _SHELL_SYNTAX = ";&|<>()$`\n"
 
 
@@ -73,9 +76,11 @@ def _syntax_in(line: str) -> list[str]:
 
 def _parse(text: str) -> ToolMark:
     kind, *words = text.split()
+    if words[1:] and words[-1] == REHEARSE and kind == COMMAND and not words[-2].startswith(_OPTIONS):
+        return ToolMark(REHEARSE, " ".join(words[:-1]))
     quota: str | None = None
     reads: tuple[str, ...] | None = None
-    while words and words[-1].startswith(("quota=", "reads=")):
+    while words and words[-1].startswith(_OPTIONS):
         name, _, value = words.pop().partition("=")
         if name == "reads":
             reads = (*filter(None, value.split(",")), *(reads or ()))
@@ -83,6 +88,8 @@ def _parse(text: str) -> ToolMark:
             raise UsageError(f"the mark {text!r} has quota= with no name")
     if words[-1:] in (["telemetry"], ["idempotent"], ["peek"]):
         raise UsageError(f"the mark {text!r}: {words[-1]} is for HTTP routes. Mark a {kind} with --prefetch alone")
+    if words[-1:] == [REHEARSE]:
+        raise UsageError(f"the mark {text!r}: {REHEARSE} follows a command's pattern alone, as in 'command * rehearse'")
     if not words or (words[1:] and kind != COMMAND):
         raise UsageError(
             f"the mark {text!r} must be a pattern, as in {_EXAMPLES[kind]!r}, and then only quota=NAME or reads=NAME"

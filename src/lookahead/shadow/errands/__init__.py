@@ -10,4 +10,6 @@ under `supervision`, which ends one that is about to change anything, and lists 
 script takes the outcome only if those are still as they were (`looks`), and otherwise runs the command itself.
 
 For MCP and gRPC, the desk is a thread in the script's own process, which has the server's pipes and the channel.
+
+A command that changes things can at most be tried out for the shadow's own use: see `rehearsals` and `stage`.
 """

@@ -8,7 +8,8 @@ import os
 import signal
 from typing import NoReturn
 
-from lookahead.shadow.errands import desk, supervision
+from lookahead.core.tool_marks import REHEARSE
+from lookahead.shadow.errands import desk, stage, supervision
 from lookahead.shadow.errands.orders import Run
 from lookahead.shadow.processes import sandbox
 
@@ -37,7 +38,10 @@ def _run(caller: _socket.socket) -> NoReturn:
     try:
         os.setsid()
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        _, order = desk.read_order(caller)
-        desk.send(caller, supervision.Reader(caller.fileno(), Run(*order)).outcome().pack())
+        kind, order = desk.read_order(caller)
+        if kind == REHEARSE:
+            desk.send(caller, stage.rehearse(caller.fileno(), *order))
+        else:
+            desk.send(caller, supervision.Reader(caller.fileno(), Run(*order)).outcome().pack())
     finally:
         os._exit(0)

@@ -11,7 +11,7 @@ from typing import NoReturn
 import lookahead
 from lookahead.core import marks
 from lookahead.core.messages import Call
-from lookahead.core.tool_marks import COMMAND, ToolMarks
+from lookahead.core.tool_marks import COMMAND, REHEARSE, ToolMarks
 from lookahead.shadow.errands import desk
 from lookahead.shadow.errands.orders import Errand, Ran, Run
 from lookahead.shadow.lanes.runtime import LaneRuntime
@@ -29,11 +29,11 @@ _SERVE = (
 
 def open_command_desk(routes: tuple[str, ...]) -> None:
     """Call in a snapshot, before its sandbox goes up."""
-    if not ToolMarks(routes).has(COMMAND):
+    if not ToolMarks(routes).has(COMMAND, REHEARSE):
         return
     ours = os.path.dirname(os.path.dirname(lookahead.__file__))
     line = [sys.executable, "-I", "-S", "-B", "-c", _SERVE, str(posix.getpid()), ours, *sys.path[1:]]
-    with closing(desk.listen(COMMAND)) as listener:
+    with closing(desk.listen(COMMAND, REHEARSE)) as listener:
         actions = [(os.POSIX_SPAWN_DUP2, listener.fileno(), _LISTENER)]
         posix.posix_spawn(sys.executable, line, posix.environ, file_actions=actions, setsigmask=())
 

@@ -51,6 +51,11 @@ class Run(NamedTuple):
     text: tuple[str, str] | None  # The encoding of its output, and what to do about errors in that.
     timeout: float | None
 
+    @property
+    def name(self) -> str:
+        """Under this, the script tells its shadow what a command has given that may have been rehearsed."""
+        return "command " + digest(marshal.dumps((self.words, self.cwd), 0))[:12]
+
     def mark_in(self, marks: ToolMarks, kind: str = COMMAND) -> ToolMark | None:
         """A pattern may name the program as it is given, by its last part, or as `python` if that is this one."""
         if self.shell:

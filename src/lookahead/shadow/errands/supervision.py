@@ -129,10 +129,8 @@ class Supervisor:
         """The command is about to change this path, or with `is_new` to make it. Return an error for it, or 0."""
         return 0
 
-    def connects_locally(self, path: bytes) -> None:
-        """The command is about to reach a port of this machine, or the Unix socket at `path`."""
-        if path:
-            raise Refused
+    def connects(self, is_local: bool) -> None:
+        """The command is about to reach a server. One that `is_local` may read this machine's files."""
 
     def _supervise(self, work: Callable[[], Any]) -> Any:
         """Do the work on a thread that has the filter, which its children inherit, and answer for them all."""
@@ -212,11 +210,10 @@ class Supervisor:
         if family == socket.AF_UNIX:
             path = self._from(_WORKING_FOLDER, name) if (name := address[2:].partition(b"\0")[0]) else b"@"
             if not name or _mode(path):
-                self.connects_locally(path)
-        elif family in (socket.AF_INET, socket.AF_INET6) and port not in (0, _DNS_PORT):
+                self.connects(True)
+        elif family in (socket.AF_INET, socket.AF_INET6) and port:
             host = address[4:8] if family == socket.AF_INET else address[8:24].removeprefix(bytes(10) + b"\xff\xff")
-            if int.from_bytes(host) <= 1 or (len(host) == 4 and host[0] == 127):
-                self.connects_locally(b"")
+            self.connects(port != _DNS_PORT and (int.from_bytes(host) <= 1 or (len(host) == 4 and host[0] == 127)))
 
     def _path(self, args: list[int], folder: int | None, name: int | None) -> bytes:
         text = self._memory(args[name], _LONGEST_PATH).partition(b"\0")[0] if name is not None and args[name] else b""
@@ -287,8 +284,8 @@ class Reader(Supervisor):
             raise Refused
         return 0
 
-    def connects_locally(self, path: bytes) -> None:
-        self._asks_locally = True
+    def connects(self, is_local: bool) -> None:
+        self._asks_locally |= is_local
 
     def _is_made(self, path: bytes) -> bool:
         return any(path == made or path.startswith(made + b"/") for made in self._made)
