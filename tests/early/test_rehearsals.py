@@ -1,0 +1,122 @@
+"""A rehearsed command tells the shadow the next prompt. It changes nothing, and the script still runs it in its turn."""
+
+import os
+import socket
+import subprocess
+import sys
+
+import pytest
+from support.mock_provider import MockProvider
+
+from lookahead.core.errors import UsageError
+from lookahead.transport.routes import Routes
+
+MARKS = "--prefetch=models reads=", "--prefetch=command * rehearse"
+SHELL = """
+import pathlib, subprocess
+
+def shell(line, folder="."):
+    return subprocess.run(line, shell=True, cwd=folder, stdout=-1, stderr=-2, text=True).stdout.strip()
+"""
+has_namespaces = subprocess.run(["unshare", "-Urmpfn", "--mount-proc", "true"], capture_output=True).returncode == 0
+needs_namespaces = pytest.mark.skipif(not has_namespaces, reason="user namespaces are not allowed here")
+
+
+@pytest.fixture
+def provider(scripts):
+    with MockProvider(scripts) as server:
+        yield server
+
+
+def run(provider, source, awaits, marks=MARKS, **how):
+    provider.awaits = lambda: set(awaits) <= {*provider.prompts()}
+    outcome = provider.run(SHELL + source, marks, **how)
+    assert outcome.code == 0, outcome.stderr
+    return outcome
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize("mark", ["command rehearse", "mcp look rehearse", "command ls quota=a rehearse"])
+def test_a_wrong_mark_is_refused(mark):
+    with pytest.raises(UsageError, match="rehearse follows"):
+        Routes([mark])
+
+
+TASKS = """
+for name in "ab":
+    os.mkdir(name)
+ask("first")
+print(os.listdir("a"), os.listdir("b"))
+for name in "ab":
+    pathlib.Path(name, "start").write_text(name)
+    shell("cat start >> log", name), shell("echo + >> log", name)
+    ask(seen := subprocess.check_output(["cat", "log"], cwd=name, text=True).strip())
+    print(seen)
+"""
+
+
+@needs_namespaces
+def test_each_command_sees_the_files_of_those_before_it_and_is_made_once(provider):
+    assert run(provider, TASKS, ["a+", "b+"]).stdout == "[] []\na+\nb+\n"
+    assert sorted(provider.prompts()) == ["a+", "b+"]
+
+
+@needs_namespaces
+@pytest.mark.clusters
+def test_commands_are_rehearsed_on_a_cluster(provider, cluster):
+    assert run(provider, TASKS, ["a+", "b+"], cluster=cluster).stdout == "[] []\na+\nb+\n"
+
+
+def test_no_command_is_rehearsed_unless_a_mark_covers_it(provider):
+    source = 'ask("first")\nask(shell("echo a"))\nask("last")'
+    run(provider, source, ["last"], [MARKS[0], "--prefetch=command cat * rehearse"])
+    assert provider.prompts() == ["last", "a"]
+
+
+@needs_namespaces
+def test_a_rehearsal_reaches_nothing_outside_its_copy(provider, tmp_path):
+    """Each folder's commands are rehearsed in turn, and the last one's prompt shows that they are all through."""
+    (kept := tmp_path / "kept").write_text("old")
+    with socket.create_server(("127.0.0.1", 0)) as port, socket.socket(socket.AF_UNIX) as path:
+        path.bind(address := f"/tmp/lookahead-test-{os.getpid()}.socket")
+        path.listen()
+        connect = f"{sys.executable} -c 'import socket; socket.socket(socket.AF_%s).connect(%s)'"
+        lines = [
+            f"echo new > {kept}; rm {kept}",
+            connect % ("INET", f'("127.0.0.1", {port.getsockname()[1]})'),
+            connect % ("UNIX", f'"{address}"'),
+        ]
+        source = f"""
+for number in range(4):
+    os.mkdir(str(number))
+ask("first")
+if not os.path.exists({str(tmp_path / "over")!r}):
+    for number, line in enumerate({lines!r}):
+        ask(shell(line, str(number)) + str(number))
+    ask(shell("echo last", "3"))
+"""
+        provider.answer = lambda request: request.prompt == "last" and (tmp_path / "over").touch() or {}
+        try:
+            run(provider, source, ["0", "last"], [MARKS[0], "--prefetch=command * rehearse"])
+        finally:
+            os.remove(address)
+        for server in port, path:
+            server.setblocking(False)
+            pytest.raises(BlockingIOError, server.accept)
+    assert kept.read_text() == "old"
+
+
+@needs_namespaces
+def test_rehearsals_stop_once_they_keep_differing(provider, scripts):
+    """A rehearsal has other process ids. Each turn needs the answer before it, so the shadow is never far ahead."""
+    provider.answer = lambda request: {"text": request.prompt.partition(" ")[0] + "x"}
+    source = """
+ask("first")
+word = "x"
+for turn in range(24):
+    word = text(ask(shell(f"echo {word} $(readlink /proc/self/ns/pid)")))
+print(word)
+"""
+    provider.awaits = lambda: len(provider.prompts()) >= 3
+    outcome = provider.run(SHELL + source.replace("24", "24"), [*MARKS, "--run-id=r"])
+    assert outcome.stdout == "x" * 25 + "\n", outcome.stderr
