@@ -1,6 +1,7 @@
-"""A rehearsed command tells the shadow the next prompt. It changes nothing, and the script still runs it in its turn."""
+"""A rehearsed command tells the shadow the next prompt. It changes nothing, and the script still runs it."""
 
 import os
+import pickle
 import socket
 import subprocess
 import sys
@@ -9,6 +10,9 @@ import pytest
 from support.mock_provider import MockProvider
 
 from lookahead.core.errors import UsageError
+from lookahead.shadow.errands import rehearsals
+from lookahead.shadow.processes.protocol import Facts
+from lookahead.shadow.state import S
 from lookahead.transport.routes import Routes
 
 MARKS = "--prefetch=models reads=", "--prefetch=command * rehearse"
@@ -75,7 +79,7 @@ def test_no_command_is_rehearsed_unless_a_mark_covers_it(provider):
 
 @needs_namespaces
 def test_a_rehearsal_reaches_nothing_outside_its_copy(provider, tmp_path):
-    """Each folder's commands are rehearsed in turn, and the last one's prompt shows that they are all through."""
+    """The script itself never comes to these commands."""
     (kept := tmp_path / "kept").write_text("old")
     with socket.create_server(("127.0.0.1", 0)) as port, socket.socket(socket.AF_UNIX) as path:
         path.bind(address := f"/tmp/lookahead-test-{os.getpid()}.socket")
@@ -90,33 +94,42 @@ def test_a_rehearsal_reaches_nothing_outside_its_copy(provider, tmp_path):
 for number in range(4):
     os.mkdir(str(number))
 ask("first")
-if not os.path.exists({str(tmp_path / "over")!r}):
+if sys.modules["lookahead.process.forks"].is_shadow:
     for number, line in enumerate({lines!r}):
         ask(shell(line, str(number)) + str(number))
     ask(shell("echo last", "3"))
 """
-        provider.answer = lambda request: request.prompt == "last" and (tmp_path / "over").touch() or {}
         try:
-            run(provider, source, ["0", "last"], [MARKS[0], "--prefetch=command * rehearse"])
+            run(provider, source, ["0", "last"], MARKS)
         finally:
             os.remove(address)
         for server in port, path:
             server.setblocking(False)
-            pytest.raises(BlockingIOError, server.accept)
+            with pytest.raises(BlockingIOError):
+                server.accept()
     assert kept.read_text() == "old"
 
 
 @needs_namespaces
-def test_rehearsals_stop_once_they_keep_differing(provider, scripts):
-    """A rehearsal has other process ids. Each turn needs the answer before it, so the shadow is never far ahead."""
-    provider.answer = lambda request: {"text": request.prompt.partition(" ")[0] + "x"}
-    source = """
+def test_a_rehearsal_that_differs_changes_no_result(provider):
+    provider.answer = lambda request: {"text": request.prompt}
+    source = f"""
 ask("first")
-word = "x"
-for turn in range(24):
-    word = text(ask(shell(f"echo {word} $(readlink /proc/self/ns/pid)")))
-print(word)
+print(text(ask(shell("test $(readlink /proc/self/ns/pid) = {os.readlink("/proc/self/ns/pid")!r} && echo real || echo copy"))))
 """
-    provider.awaits = lambda: len(provider.prompts()) >= 3
-    outcome = provider.run(SHELL + source.replace("24", "24"), [*MARKS, "--run-id=r"])
-    assert outcome.stdout == "x" * 25 + "\n", outcome.stderr
+    assert run(provider, source, ["copy"]).stdout == "real\n"
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize(
+    ("turns", "used", "stops"),
+    [("xx", 1, False), ("x.x.x", 1, True), ("xxx", 2, False), ("x.....x.x", 1, False), ("......xxx", 1, True)],
+)
+def test_rehearsals_stop_once_what_the_script_uses_of_them_keeps_differing(monkeypatch, turns, used, stops):
+    """At each `x`, the real command prints other text. Part 1 of an outcome is its output, and 2 its errors."""
+    for name, value in {"facts": Facts.none(), "learnt": Facts.none(), "twins": {}, "weighings": 0}.items():
+        monkeypatch.setattr(S, name, value, raising=False)
+    for number, turn in enumerate(turns):
+        rehearsals._used(name := f"command a#{number}", (0, ".", ""), used)
+        S.facts.values[name] = pickle.dumps((0, turn, ""))
+    assert rehearsals._keep_differing() == stops

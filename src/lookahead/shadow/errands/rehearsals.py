@@ -1,11 +1,12 @@
 """Commands that a pass runs in a throwaway copy, only to learn the prompts that follow them.
 
-The script still runs each in its turn. If that prints something else, its next request differs from the early one, which
-goes unused. So a rehearsal can cost calls, and never changes a result. The script tells the shadow what each real command
-gave. A pass goes on from that, and rehearses no more once the two keep differing.
+The script still runs each in its turn. If that prints something else, its next request differs from the early one,
+which goes unused. So a rehearsal can cost calls, and never changes a result. The script tells the shadow what each real
+command gave. A pass goes on from that, and rehearses no more once the two keep differing.
 
 It is off unless a mark asks for it, since a command that the script would never have run may print a secret into a
-prompt. Turn it on for coding agents over many tasks, which it makes about three times as fast: see journal/rehearsals.md.
+prompt. Turn it on for coding agents over many tasks, which it makes about three times as fast: see
+journal/rehearsals.md.
 """
 
 from __future__ import annotations
@@ -40,7 +41,9 @@ Files = dict[str, bytes]
 class _Folder:
     """What a pass has done in one working folder that the script has yet to do."""
 
-    steps: list[tuple[Files, Any]] = field(default_factory=list)  # The commands that change files, each after its files.
+    steps: list[tuple[Files, Any]] = field(
+        default_factory=list
+    )  # The commands that change files, each after its files.
     files: Files = field(default_factory=dict)  # Those that the script has written since the last such command.
     seen: dict[str, Any] = field(default_factory=dict)  # By path: what `S.files` had at the last command.
     history: str = ""  # A digest of the commands that change files,

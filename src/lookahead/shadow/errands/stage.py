@@ -1,7 +1,7 @@
 """The throwaway copy in which a command is rehearsed. It takes no root, but needs user namespaces and Linux 5.12.
 
-The machine is read-only there, but for copy-on-write views of a few folders, which are kept in memory. It has no network
-and sees no other process. `supervision` keeps it from the sockets, named pipes and devices that have paths.
+The machine is read-only there, but for copy-on-write views of a few folders, which are kept in memory. It has no
+network and sees no other process. `supervision` keeps it from the sockets, named pipes and devices that have paths.
 """
 
 from __future__ import annotations
