@@ -27,7 +27,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [How runs are measured](measuring.md)
 - [Loads on the realistic profile, and four times the load](realistic-loads.md)
 - [Figures for the release](release-figures.md)
-- [Carrying the load](scale.md)
 - [Timings of single scripts, as published at `a2847cd`](speed-figures.md)
 - [Where the time goes at 9f26cc19](where-the-time-goes.md)
 
@@ -83,6 +82,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Attempts at the early calls' open bugs](early-calls-still-open.md)
 - [Encrypting records whole](encrypted-records.md)
 - [A model call waits only for what could have changed its model](harmless-commands.md)
+- [Commands, MCP tools and gRPC methods get marks, and an idle child holds nothing back](marks-for-other-tools.md)
 - [Model calls wait for changes to their own server](model-eras.md)
 - [Runners that join](runners-that-join.md)
 - [What looks like a hole, and why it stays](security-limits.md)
@@ -104,6 +104,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Overload only queues](overload-only-queues.md)
 - [Who owns a run](ownership.md)
 - [The target load on many machines](proof-on-many-machines.md)
+- [Carrying the load](scale.md)
 - [Sharing a quota between gateways](shares.md)
 - [A move that nothing forces must not park a run](tryouts.md)
 
@@ -154,6 +155,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Comparing a command's environment](command-environment.md)
 - [What a cluster run's commands change outside its folder](commands-elsewhere.md)
 - [Keeping scripts from the cluster's secret](hiding-the-secret.md)
+- [Commands are rehearsed when a mark asks for it](rehearsals.md)
 - [Many scripts that restart at once](restart-storms.md)
 - [What a script costs a runner](runner-costs.md)
 - [Keeping teams' scripts apart](scripts-kept-apart.md)

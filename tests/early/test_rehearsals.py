@@ -113,10 +113,8 @@ if sys.modules["lookahead.process.forks"].is_shadow:
 @needs_namespaces
 def test_a_rehearsal_that_differs_changes_no_result(provider):
     provider.answer = lambda request: {"text": request.prompt}
-    source = f"""
-ask("first")
-print(text(ask(shell("test $(readlink /proc/self/ns/pid) = {os.readlink("/proc/self/ns/pid")!r} && echo real || echo copy"))))
-"""
+    line = f"test $(readlink /proc/self/ns/pid) = '{os.readlink('/proc/self/ns/pid')}' && echo real || echo copy"
+    source = f'ask("first")\nprint(text(ask(shell({line!r}))))'
     assert run(provider, source, ["copy"]).stdout == "real\n"
 
 

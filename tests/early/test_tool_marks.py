@@ -266,6 +266,17 @@ print(search.with_call(b"c")[0].decode())
     assert store[1].count(b"b") == 1
 
 
+def test_a_library_that_rates_what_it_finds_by_grpc_is_overlapped(provider, store, scripts):
+    library = "def rate(search, ask, topic):\n    return [ask(one) for one in search(topic)]"
+    folder = scripts.write(library, "site-packages/ratings.py").parent
+    source = f"""
+sys.path.append({str(folder)!r})
+import ratings
+ratings.rate(lambda topic: search(topic).decode().lower().split(), ask, b"first a b")
+"""
+    printed(provider, store[0] + source, ["grpc /store/Search"], "b")
+
+
 HELPER = """
 import subprocess
 child = subprocess.Popen(["sh", "-c", "while read line; do echo $line; done"], stdin=-1, stdout=-1, bufsize=0)

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import _socket
 import contextlib
+import mmap
 import os
+import resource
 import signal
 from typing import NoReturn
 
@@ -15,11 +17,18 @@ from lookahead.shadow.processes import sandbox
 
 _LEAST_AT_ONCE = 16
 """Commands often wait. A quota sets a lower limit for those that take much memory."""
+_RLIMIT_LOCKS, _OF_NO_RUN = 10, 1 << 40
+"""A run knows what its commands have left running by their limit on locks. These must not be taken for such."""
+_MOST_REFUSALS, _PROGRAMS = 3, 4096
+_refusals = mmap.mmap(-1, _PROGRAMS)
+"""By a hash of a program's name: how often in a row it could not run early. The forks share it."""
 
 
 def serve(listener_fd: int, snapshot: int) -> None:
     sandbox.die_with(snapshot)
     sandbox.forgo_privileges()
+    with contextlib.suppress(OSError, ValueError):
+        resource.setrlimit(_RLIMIT_LOCKS, (_OF_NO_RUN, resource.getrlimit(_RLIMIT_LOCKS)[1]))
     supervision.compiled()
     listener, running = _socket.socket(fileno=listener_fd), 0
     most = max(_LEAST_AT_ONCE, 2 * len(os.sched_getaffinity(0)))
@@ -42,6 +51,19 @@ def _run(caller: _socket.socket) -> NoReturn:
         if kind == REHEARSE:
             desk.send(caller, stage.rehearse(caller.fileno(), *order))
         else:
-            desk.send(caller, supervision.Reader(caller.fileno(), Run(*order)).outcome().pack())
+            _read(caller, Run(*order))
     finally:
         os._exit(0)
+
+
+def _read(caller: _socket.socket, run: Run) -> None:
+    """A program that always has to be left to the script would only run twice, so it is soon tried no more."""
+    program = hash((" ".join(run.words).split() or [""])[0]) % _PROGRAMS
+    if _refusals[program] < _MOST_REFUSALS:
+        try:
+            outcome = supervision.Reader(caller.fileno(), run).outcome()
+        except supervision.Refused:
+            _refusals[program] += _refusals[program] < _MOST_REFUSALS
+        else:
+            _refusals[program] = 0
+            desk.send(caller, outcome.pack())

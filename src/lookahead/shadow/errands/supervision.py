@@ -68,7 +68,7 @@ _DNS_PORT, _LONGEST_PATH = 53, 4096
 
 
 class Refused(Exception):
-    """The command cannot run early, or nobody wants it any more."""
+    """The command cannot run early."""
 
 
 @functools.cache
@@ -91,7 +91,7 @@ class Supervisor:
     """Lets commands do anything to files. Use one in a process of its own, which leads a session."""
 
     def __init__(self, caller: int) -> None:
-        """`caller` becomes readable once the outcome is no longer wanted."""
+        """`caller` becomes readable once the outcome is no longer wanted, and `run` then raises EOFError."""
         self._caller, self._thread = caller, 0
         sandbox.prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
@@ -154,6 +154,8 @@ class Supervisor:
             poller.register(fd, select.POLLIN)
         while self._caller not in (ready := dict(poller.poll())) and ended not in ready:
             self._answer(listeners[0])
+        if self._caller in ready:
+            raise EOFError
         if not outcomes:
             raise Refused
         for fd in listeners[0], ended:

@@ -1,0 +1,52 @@
+# Commands, MCP tools and gRPC methods get marks, and an idle child holds nothing back
+
+Only functions and HTTP routes could be marked. A loop that converts each document by a command and then asks a model ran in order, as did anything behind an MCP
+tool or a gRPC search. One open `Popen` kept every call to a model that is not fixed in order. A model that wrote unmarked scripts found these.
+
+## Who makes the early call
+
+To the agent and the gateway such a call is a closed function, so keys, quotas, waits and the store needed nothing new. But a snapshot's fork can run no program, and has lost the script's pipes and gRPC's threads.
+
+| Option | Verdict |
+|---|---|
+| The agent runs commands | No. On a cluster it is outside the team's walls. |
+| The snapshot starts a program for that before its filter goes up | Chosen. It has the script's user and view, and dies with the snapshot. |
+| A second MCP server for the shadow | No. It lacks the first one's memory, and repeats its start, which takes seconds. |
+| Early requests on the script's own pipes, under other ids | Chosen. The script's own request is answered at the pipe, so the record of that pipe is as before. |
+| A new gRPC channel in a new process | No. It would lack the script's credentials. A thread of the script's process uses its channel. |
+| Copies for the shadow alone, as with `peek` | No. The prompts overlap, but ten converters of 0.5 s still take 5 s. |
+
+## What a command reads
+
+Making every write to a file a fence would put the usual loop in order, since it saves each answer. So a seccomp listener lists the paths that an early command looks at, and the
+script compares their times of change before it takes the outcome. The same listener ends a command that is about to write, so a pattern that is too wide costs time only.
+A folder above the working one counts by its inode alone, since `sh` looks at its own at every start.
+
+## Idle children
+
+The kernel's CPU time for each thread of the child's tree is read at each step. An unchanged count proves that it has done nothing. Trusting any sleeping child at once would waste a loop's calls for
+`sleep 2; deploy`, and waiting for one quiet call costs the idle helper a whole call. So only a child that reads the script's pipe is trusted at once.
+
+## Figures
+
+Seconds, with model calls of 1 s, on three cores of a busy machine. Each is one run. Starting and the first snapshot cost about 0.4 s of each.
+
+| Script | In order | Best | Now |
+|---|---|---|---|
+| Ten documents: a converter of 0.5 s, a model call and a file | 15 | 1.7 | 2.9, with the cores shared |
+| An idle `cat` beside 12 calls | 12.2 | 1.2 | 1.6 |
+| Six episodes with an MCP tool | 21.5 | 7.0 | 7.4 |
+| A library rates what it finds by gRPC | 15.3 | 1.3 | 1.8 |
+
+The times in order are the calls' times added to a run with an instant model.
+
+## What failed at first
+
+| Seen | Cause |
+|---|---|
+| Each MCP lookup had another key than the shadow's: 17 went unused | `await asyncio.to_thread(ask)` counted as a wait. A job that ends on a call is now that call, if the loop is idle. |
+| gRPC: 14.7 s, with 16 wasted calls | The channel's socket counted as a send by unknown C code, and lanes took the search for a side effect. With both mended it took 3.1 s. |
+| gRPC: 3.1 s | The snapshot was taken in the search, before the library's loop had begun, so that loop ran natively. |
+| A pass stopped at the first marked command | It had to import the runtime's module for it, and met the write of its bytecode. |
+
+Not built: MCP over HTTP, `grpc.aio`, asyncio's subprocesses, and taking over a file that an early command has written.
