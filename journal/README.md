@@ -116,7 +116,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 ## `purity`
 
 - [The real thread adopts local work](adoption.md)
-- [Five small rules that gave loops their overlap back](families-of-misses.md)
 - [Marked work gets the same proof](marked-work.md)
 - [Stand-ins are real built-ins](real-built-ins.md)
 - [Saving a fork's work for a resume](saved-work.md)
@@ -210,6 +209,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `shadow`
 
+- [Five small rules that gave loops their overlap back](families-of-misses.md)
 - [Agent frameworks, with no list of names](frameworks.md)
 - [Loops that write](loops-that-write.md)
 - [Reach: scripts that the shadow had not seen](reach.md)
