@@ -109,21 +109,22 @@ def proof(body):
 
 
 class Model:
-    """OpenAI's chat route over TLS. A call takes its `X-Seconds`, and goes on after a hang-up.
+    """OpenAI's chat route over TLS. A call takes its `X-Seconds`, and goes on after a hang-up unless `cancellable`.
 
     A stream has 60 tokens a second in 20 writes. Set `state.slowdown`, or `state.refusing` to a `Retry-After`.
     """
 
-    def __init__(self):
+    def __init__(self, cancellable):
+        self._cancellable = cancellable
         self._tls, self.root = self_signed(["localhost"])
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=8192)
         self.url = f"https://localhost:{self._listener.getsockname()[1]}"
-        self.state = Shared(begun=0, flying=0, refused=0, slowdown=1, refusing=0, marked=0)
+        self.state = Shared(begun=0, flying=0, peak=0, refused=0, slowdown=1, refusing=0, marked=0)
         self.process = spawn(lambda: uvloop.run(self._serve()))
         self._listener.close()
 
     async def _serve(self):
-        loop, state, streams = asyncio.get_running_loop(), self.state, {}
+        loop, state, streams, cancellable = asyncio.get_running_loop(), self.state, {}, self._cancellable
         event = (
             b'data: {"id":"chatcmpl-1","object":"chat.completion.chunk","created":0,"model":"m","choices":[{"index":0,'
             b'"delta":{"content":"%s"},"finish_reason":%s}]}\n\n'
@@ -138,6 +139,12 @@ class Model:
         class Talk(asyncio.Protocol):
             def connection_made(self, transport):
                 self.transport, self.data, self.length = transport, bytearray(), None
+                self.ending = None
+
+            def connection_lost(self, error):
+                if cancellable and self.ending:
+                    self.timer.cancel()
+                    self.ending()
 
             def data_received(self, data):
                 self.data += data
@@ -166,6 +173,8 @@ class Model:
                     state.refused += 1
                     refusal = b'{"error":{"message":"rate limit","type":"rate_limit_error"}}'
                     return self.answer(b"429 Too Many Requests", refusal, b"Retry-After: %d\r\n" % state.refusing)
+                seconds *= state.slowdown if is_model else 1
+                self.took = b"X-Seconds: %.3f\r\n" % seconds
                 is_marked = is_model and b"x-label: marked" in self.head
                 state.begun, state.flying, state.marked = (
                     state.begun + is_model,
@@ -173,18 +182,19 @@ class Model:
                     state.marked + is_marked,
                 )
                 if b'"stream": true' in body:
-                    head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
-                    self.write(head + chunk(event % (proof(body), b"null")))
+                    head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n"
+                    self.write(head + self.took + b"\r\n" + chunk(event % (proof(body), b"null")))
                     streams[self] = random.randrange(997)
-                loop.call_later(
-                    seconds * (state.slowdown if is_model else 1), self.end, body, size, is_model, is_marked
-                )
+                state.peak = max(state.peak, state.flying)
+                self.ending = partial(self.end, body, size, is_model, is_marked)
+                self.timer = loop.call_later(seconds, self.ending)
 
             def end(self, body, size, is_model, is_marked):
+                self.ending = None
                 state.flying, state.marked = state.flying - is_model, state.marked - is_marked
                 if streams.pop(self, None) is not None:
                     return self.write(chunk(event % (b"", b'"stop"') + b"data: [DONE]\n\n") + b"0\r\n\r\n")
-                self.answer(b"200 OK", whole % (proof(body) + os.urandom(400).hex().encode(), size // 4))
+                self.answer(b"200 OK", whole % (proof(body) + os.urandom(400).hex().encode(), size // 4), self.took)
 
         loop.set_exception_handler(lambda *_: None)
         await loop.create_server(Talk, sock=self._listener, ssl=self._tls, backlog=8192)
@@ -338,6 +348,8 @@ class _Attempt:
             self._runner.counts.failures += 1  # As an SDK does, it asks again.
             await asyncio.sleep(min(8, 0.5 * 2**tries) * random.uniform(0.75, 1))
             key = f"{key.rpartition('.')[0]}.{tries}"
+        if parts[0].head:  # A provider that is slow takes longer than it was asked to.
+            seconds = float({name.lower(): value for name, value in parts[0].head.headers}.get("x-seconds", seconds))
         if not write and proof(request.body) not in b"".join(part.data for part in parts):
             self._runner.counts.wrong += 1
         self._note(trail.End(self._steps, trail.RERUN))
@@ -750,8 +762,8 @@ def _size(path):
 
 
 @contextmanager
-def cluster(quotas, gateways=3, gateway_cores=None, real_runners=0):
-    """`quotas` gives the slots of each, and none is cancellable. There are three zones, TLS, and no archive."""
+def cluster(quotas, gateways=3, gateway_cores=None, real_runners=0, cancellable=False):
+    """`quotas` gives the slots of each. There are three zones, TLS, and no archive."""
     count = gateway_cores or gateways
     os.sched_setaffinity(0, CORES[count:] or CORES)
     os.environ["LOOKAHEAD_STATE"] = top = tempfile.mkdtemp(prefix="stress-")
@@ -761,7 +773,7 @@ def cluster(quotas, gateways=3, gateway_cores=None, real_runners=0):
         it.folder,
         runners=real_runners,
         gateways=gateways,
-        quotas={name: Quota(slots) for name, slots in quotas.items()},
+        quotas={name: Quota(slots, cancellable=cancellable) for name, slots in quotas.items()},
         tls=True,
         zones=3,
     )
@@ -769,7 +781,7 @@ def cluster(quotas, gateways=3, gateway_cores=None, real_runners=0):
     it.gateways, it.gateway_cores = it.named("gateway"), [CORES[number % count] for number in range(gateways)]
     (script := Path(top, "code", "work.py")).parent.mkdir()
     script.write_text("pass\n")
-    it.script, it.model = script, Model()
+    it.script, it.model = script, Model(cancellable)
     signal.signal(signal.SIGTERM, lambda *_: os.kill(os.getpid(), signal.SIGINT))
     try:
         it._cluster("up")

@@ -107,6 +107,35 @@ def test_guesses_are_back_soon_after_an_outage(gateways):
     assert play(scenario, provider, gateways, Limit(80 // gateways)) > 70
 
 
+async def guesses_after(fleet, provider, trouble, seconds, times=1):
+    """Return how many calls beyond their seats 60 chains and two batches have, 15 s after the provider's trouble."""
+    runs = [asyncio.create_task(fleet.script(f"chain{number}").chain(200)) for number in range(60)]
+    runs += [asyncio.create_task(fleet.script(f"batch{number}").batch(1500)) for number in range(2)]
+    for _ in range(times):
+        await asyncio.sleep(25)
+        before = {name: getattr(provider, name) for name in trouble}
+        vars(provider).update(trouble)
+        await asyncio.sleep(seconds)
+        vars(provider).update(before)
+    await asyncio.sleep(15)
+    for task in runs:
+        task.cancel()
+    return provider.live - len(runs)
+
+
+@pytest.mark.parametrize(("trouble", "times"), [({"slots": 0}, 1), ({"slots": 0}, 2), ({"noise": 1.0}, 3)])
+def test_guesses_are_back_soon_after_a_large_provider_has_stalled(trouble, times):
+    provider = Provider(latency=(3, 9))
+    assert play(lambda fleet: guesses_after(fleet, provider, trouble, 3, times), provider, 2, Limit(70)) > 70
+
+
+def test_a_large_providers_limit_that_has_shrunk_is_tried_only_twice():
+    provider = Provider(latency=(3, 9))
+    play(lambda fleet: guesses_after(fleet, provider, {"slots": 80}, 120), provider, 2, Limit(70))
+    moments = {int(each.at / 5) for each in provider.log if each.status != 200 and each.at > 70}
+    assert len(moments) <= 2
+
+
 def test_side_effects_are_left_room_once_a_limit_is_known():
     async def scenario(fleet):
         batch, effects = fleet.script("batch"), fleet.script("effects")

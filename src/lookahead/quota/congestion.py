@@ -12,7 +12,7 @@ seat kept for each run. The window then widens in steps. Two things decide how n
   Python. While one is about, the steps are slow, and guesses in flight that do not fit are hung up on.
 
 Refusals that an `Episode` shows to be stray, or an outage, set no window: the provider is calm again once they end.
-After stray ones, a lone refusal delays only its own call.
+After stray ones, a lone refusal delays only its own call. A large provider that has shown no limit gets a `Comeback`.
 
 A pause of over ten seconds is one key's and model's, and guesses for any other go on as if the provider were calm.
 Where side effects share a key with guesses, and its limit is unknown, one refusal ends the guessing for ten minutes.
@@ -34,6 +34,7 @@ from typing import NamedTuple
 
 from lookahead.dialects.hints import Budget
 from lookahead.quota.budgets import Budgets, Spent
+from lookahead.quota.comeback import MANY_SEATS, Comeback
 from lookahead.quota.episode import Episode
 from lookahead.quota.evidence import Evidence
 from lookahead.quota.footprint import COMMON_PAUSE, EVERY_KEY, SHORT_PAUSE, Footprint, Summary
@@ -124,6 +125,7 @@ class Congestion:
         self._budgets, self._numbers = Budgets(), count()
         self._doubts: deque[int] = deque(maxlen=_NEIGHBOURS)
         self._began = self._until = self._hold_until = self._stepped = self._bound_at = -math.inf
+        self._resend_at = -math.inf  # Of the last call for which way was made.
         self._changed_at = -math.inf  # When an exposed run's call last ended or began.
         self._proven = 0  # The most calls at once that have been answered since the last refusal.
         self._ceiling = math.inf  # The calls at once that the provider took then, or 0 if that tells nothing.
@@ -131,6 +133,7 @@ class Congestion:
         self._left = 0  # Calls that it had taken then, and that have ended since.
         self._base = self._extra = self._strikes = self._alarms = 0
         self._episode: Episode | None = None  # Since the provider was last calm.
+        self._comeback = Comeback()
         self._has_strays = False
         self._tried_level = 0  # Of the last refusal after which a lone run went on as before.
         self._outage_at = -math.inf  # When the last one ended.
@@ -229,7 +232,8 @@ class Congestion:
         """A needed call that has failed goes again in so long. No guess may get in ahead of it."""
         if self.phase is not Phase.STOPPED:
             self._stop(now, shrank=False)
-        self._until = max(self._until, now + min(seconds, LONGEST_PAUSE) + _GRACE)
+        self._resend_at = now + min(seconds, LONGEST_PAUSE) + _GRACE
+        self._until = max(self._until, self._resend_at)
         self._note_refused(scope, now, min(seconds, LONGEST_PAUSE) + _GRACE)
         if self._exposed.pop(run, None) is not None:
             self._exposed[run] = self._until
@@ -239,7 +243,7 @@ class Congestion:
 
     def keep_clear(self, seconds: float) -> None:
         """After `make_way`: guesses stay stopped for so much longer, while that call is out. Needed calls go."""
-        self._until += seconds
+        self._until = max(self._until, self._resend_at + seconds)
 
     def ended(self, call: Hashable, now: float, answered: bool) -> None:
         sent = self._calls.pop(call)
@@ -291,12 +295,12 @@ class Congestion:
             return False
         if phase is Phase.CALM and is_unknown and self._guesses >= self._opening(run):
             return False
-        if phase is Phase.RETURNING and self._guesses + self._seats() >= self._window():
+        if phase is Phase.RETURNING and not self._has_room(now):
             self._bound_at = now
             return False
         gateways = 1 + sum(signal.guessed for signal in self._others.values())
         # Once guesses stop, every run makes its calls one by one, and none of them may cost an exposed run its turn.
-        seats = self._seats() + sum(signal.seats for signal in self._others.values()) if self._all_exposed() else 0
+        seats = self._all_seats() if self._all_exposed() else 0
         return self._budgets.admit(scope.key, now, Spent().plus(tokens, output), seats / self.typical, gateways)
 
     def is_troubled(self, scope: Scope, now: float) -> bool:
@@ -371,6 +375,17 @@ class Congestion:
 
     # The window.
 
+    def _has_room(self, now: float) -> bool:
+        if not self._comeback.is_on and self._stake <= COMMON_PAUSE and self._all_seats() >= MANY_SEATS:
+            refused_at = max(self._refused_keys.values(), default=-math.inf)
+            has_ceiling = self._proven <= self._ceiling > 0
+            # Only a refusal shows where a limit is. Other failures on the way up may be a stall at any level.
+            if not (has_ceiling and refused_at >= self._began):
+                self._comeback.begin(now, now if has_ceiling else refused_at)
+        if self._comeback.is_on and self._comeback.admits(self._guesses, self._seats(), now):
+            return True
+        return self._guesses + self._seats() < self._window()
+
     def _opening(self, run: str) -> float:
         """The most guesses for a provider of unknown limits, if other runs would pay for finding those in one leap."""
         if self._all_exposed() > (run in self._exposed):
@@ -382,11 +397,13 @@ class Congestion:
             self._strikes = min(self._strikes + 1, _MOST_STRIKES) if self.phase is Phase.RETURNING else 0
             self._hold_until, self.footprint.stake = now + _BRIEF_HOLD * self.typical * shrank, 0.0
             self._is_clearing = self._has_strays = False
+        self._comeback.end()
         self.phase, self._began, self._proven, self._left = Phase.STOPPED, now, 0, 0
         self._ceiling, self._refused_at = 0 if shrank else len(self._calls), len(self._calls) + len(self._between)
 
     def _pause(self, now: float, seconds: float) -> None:
         self._until = max(self._until, now + min(seconds, LONGEST_PAUSE))
+        self._comeback.end()
         self.footprint.stake = max(self._stake, min(seconds, LONGEST_PAUSE))
         self.phase = Phase.STOPPED
 
@@ -415,7 +432,7 @@ class Congestion:
             return
         if is_back := self._is_back_from_outage(now):
             self._outage_at = now
-        if is_back or now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
+        if is_back or self._comeback.has_succeeded(now) or now - self._bound_at > _QUIET + _SLOW_STEP * self._stake:
             self._calm_down()
         elif self._bound_at >= self._stepped and now - self._stepped >= self._step_seconds():
             # A guess that tries one more place must not take it from an exposed run that is between two calls.
@@ -427,6 +444,7 @@ class Congestion:
             self._strikes -= self._strikes > 0 and self._window() > self._refused_at  # The provider has recovered.
 
     def _calm_down(self) -> None:
+        self._comeback.end()
         self.phase, self._ceiling, self._episode = Phase.CALM, math.inf, None
         self._troubled.clear()
 
@@ -436,7 +454,7 @@ class Congestion:
             return False
         taken = ((call.number, call.level) for call in self._calls.values() if not call.refused)
         self._has_strays = self._episode.is_stray(taken)
-        is_lone_run = self._seats() + sum(signal.seats for signal in self._others.values()) <= 1
+        is_lone_run = self._all_seats() <= 1
         # A lone run may try once whether one brief refusal was a limit, since nobody else would pay for that.
         if is_lone_run and self._stake <= _WORKED * self.typical and self._episode.lone_level > self._tried_level + 1:
             self._has_strays |= self._tried_level > 0
@@ -466,6 +484,9 @@ class Congestion:
 
     def _seats(self) -> int:
         return len(self._calls) - self._guesses + len(self._between)
+
+    def _all_seats(self) -> int:
+        return self._seats() + sum(signal.seats for signal in self._others.values())
 
     def _seat(self, run: str) -> None:
         self._needing[run] += 1

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from lookahead.quota.ranking import Ranking
@@ -29,18 +29,22 @@ class Owner(NamedTuple):
 
 ANYONE = Owner()
 FIRST = 1 << 62
-"""A priority above any run's, and the only one that counts across teams."""
+"""A priority above any run's. It counts across teams."""
+LAST = -FIRST
+"""A priority below any run's. It counts across teams too."""
 
 
 class FairQueue(Generic[T]):
     """The team with the lowest `load` goes first. Within it comes the highest priority, then the submitter with the
-    fewest slots, then that submitter's program with the fewest.
+    fewest slots, then that submitter's program whose next item has the least `work`, and then that with the fewest.
 
     Ties go to whoever was served longest ago, so that a quota with fewer slots than owners goes round them.
     """
 
-    def __init__(self, load: Callable[[str], float] = lambda team: 0.0) -> None:
-        self._load = load
+    def __init__(
+        self, load: Callable[[str], float] = lambda team: 0.0, work: Callable[[T], int] = lambda item: 0
+    ) -> None:
+        self._load, self._work = load, work
         self._queues: dict[Owner, Ranking[T]] = {}
         self._owners: dict[T, Owner] = {}
         self._held: Counter[tuple[object, ...]] = Counter()  # By program, and by submitter.
@@ -55,24 +59,38 @@ class FairQueue(Generic[T]):
         return iter(self._owners)
 
     def put(self, item: T, owner: Owner, odds: float = 1.0, age: int = 0, number: int | None = None) -> None:
+        """Add an item, or give it another place."""
+        if (before := self._owners.get(item, owner)) != owner:
+            self._leave_line(item, before)
         self._owners[item] = owner
         self._queues.setdefault(owner, Ranking()).put(item, odds, age, number)
 
     def discard(self, item: T) -> None:
         if (owner := self._owners.pop(item, None)) is not None:
-            self._queues[owner].discard(item)
-            if not self._queues[owner]:
-                del self._queues[owner]
-                self._served.pop(owner, None)
-            if not self._queues:
-                self._served.clear()
+            self._leave_line(item, owner)
+
+    def _leave_line(self, item: T, owner: Owner) -> None:
+        self._queues[owner].discard(item)
+        if not self._queues[owner]:
+            del self._queues[owner]
+            self._served.pop(owner, None)
+        if not self._queues:
+            self._served.clear()
 
     def best(self) -> T:
         if len(self._queues) == 1:
             return next(iter(self._queues.values())).best()
         urgent = [owner for owner in self._queues if owner.priority == FIRST]
-        teams = dict.fromkeys(owner.team for owner in urgent or self._queues)
-        team = min(teams, key=lambda team: (self._load(team), self._served.get(team, 0)))
+        usual = urgent or [owner for owner in self._queues if owner.priority != LAST]
+        return self._best_of(owner.team for owner in usual or self._queues)
+
+    def best_among(self, may_go: Callable[[str], bool]) -> T | None:
+        """Return the best item of the teams that may go, if they have any."""
+        teams = [owner.team for owner in self._queues if may_go(owner.team)]
+        return self._best_of(teams) if teams else None
+
+    def _best_of(self, teams: Iterable[str]) -> T:
+        team = min(dict.fromkeys(teams), key=lambda team: (self._load(team), self._served.get(team, 0)))
         return self._queues[min((owner for owner in self._queues if owner.team == team), key=self._place)].best()
 
     def by_team(self) -> tuple[Counter[str], Counter[str]]:
@@ -104,4 +122,5 @@ class FairQueue(Generic[T]):
         odds, held, served = self._queues[owner].best_odds(), self._held, self._served
         band = sum(odds < least for least in _BANDS)
         submitter = held[owner.member], served.get(owner.member, 0)
-        return -owner.priority, *submitter, band, held[owner], served.get(owner, 0)
+        work = self._work(self._queues[owner].best())
+        return -owner.priority, *submitter, band, work, held[owner], served.get(owner, 0)

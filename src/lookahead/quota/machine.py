@@ -7,13 +7,15 @@
 Each live run has a seat: a slot that no guess may take. So its next needed call finds a free slot, even
 if the server ignores hang-ups. `seats` says when guesses may borrow one. A stream that the script leaves drains in
 that seat, so a quota that has no cluster's reserve keeps one more slot while it may have streams.
+
+`orphans` says who bears a slot that a lost call holds, and `teams` when a guess is owed a slot in a crowded quota.
 """
 
 from __future__ import annotations
 
 import heapq
 import math
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
@@ -22,13 +24,15 @@ from typing import Generic, NamedTuple, TypeVar
 from lookahead.quota.backlog import SURE, Backlog
 from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
-from lookahead.quota.fairness import ANYONE, FairQueue, Owner
+from lookahead.quota.fairness import ANYONE, FIRST, LAST, FairQueue, Owner
 from lookahead.quota.limit import SLOWEST_SECONDS, Limit
+from lookahead.quota.orphans import Orphans
 from lookahead.quota.patrons import Patrons
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import WINDOW, Appetite, Charge, Rates
 from lookahead.quota.seats import Seats
 from lookahead.quota.teams import Ask, TeamUse
+from lookahead.quota.turnover import Turnover
 
 H = TypeVar("H", bound=Hashable)
 
@@ -47,12 +51,19 @@ LONGEST_GUESS = SLOWEST_SECONDS + 120
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
 _PACE_TICK = 0.01
+_WIDE_FAN = 32  # Programs whose runs have this many guesses waiting share the slots evenly.
 _ANY_SCOPE, _WEIGHTLESS = Scope(), Weight()
 
 
 def least_of(reserve: int, on_credit: int) -> int:
     """Return the part of a reserve for which cancellable guesses are hung up on. The rest refills as they end."""
     return max(0, -(-reserve // 2) - on_credit)
+
+
+def _take(counts: Counter[H], key: H, count: int = 1) -> None:
+    counts[key] -= count
+    if not counts[key]:
+        del counts[key]
 
 
 class State(Enum):
@@ -97,6 +108,10 @@ class Demand(NamedTuple):
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
+    owed: int  # The guesses, in flight or waiting, that teams are owed.
+    owed_out: int  # Those of them that hold slots.
+    lost: int  # Slots held by calls whose end nobody can see.
+    displaced: int  # So many of the needed calls can wait until those have ended.
     rates: dict[str, Appetite]  # For each limit by the minute that it has any use for.
     priorities: tuple[tuple[int, int], ...]  # Each priority, and its needed calls in flight or waiting.
     longest_call: float  # Those still in flight included.
@@ -116,6 +131,8 @@ class _Claim:
     since: float  # When it was asked for, and later when it started.
     odds: float = 1.0
     guess: bool = False  # Its slot counts as speculation.
+    is_owed: bool = False  # It is a guess whose slot counts as its team's share instead.
+    is_lost: bool = False
     blocked: bool = False
     behind_guess: bool = False
     leaving: bool = False  # It has been told to hang up.
@@ -124,6 +141,10 @@ class _Claim:
     turn: int | None = None  # For a guess of a large batch, this takes the place of its run's age.
     leaves_later: bool = False
     scope: Scope = _ANY_SCOPE
+
+    @property
+    def is_early(self) -> bool:
+        return self.guess or self.is_owed
 
 
 class Quota(Generic[H]):
@@ -139,11 +160,15 @@ class Quota(Generic[H]):
         self.teams = TeamUse()  # Tell it the teams' weights at this gateway.
         self._asking: FairQueue[H] = FairQueue(self.teams.load)
         self._unblocked: list[_Claim] = []  # Those in `_asking` that came since the last step.
-        self._hoping: FairQueue[H] = FairQueue(self.teams.load)
+        self._hoping: FairQueue[H] = FairQueue(self.teams.load, self._rest_of_fan)
+        self._hoping_runs: Counter[str] = Counter()  # The same, by run.
         self._hoping_keys: Counter[int] = Counter()  # The same, by the keys of their scopes.
+        self._sure: Counter[Owner] = Counter()  # Those of them that are sure.
         self.backlog = Backlog()  # Tell it how long the queue of runs is.
         self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since the backlog forbids them.
         self._guessing: dict[H, _Claim] = {}
+        self._owed: defaultdict[str, dict[H, _Claim]] = defaultdict(dict)  # By team, those that hold slots.
+        self._orphans, self._turnover = Orphans(), Turnover()
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
         self.seats = Seats()  # Tell it when a run will need no slot. It hears of runs and their calls from here.
@@ -168,8 +193,9 @@ class Quota(Generic[H]):
     def join(self, run: str, owner: Owner = ANYONE) -> None:
         """A run is about to start. It gets `Seated` once no guess is in its seat, or as soon as it needs a call."""
         self._joining[run] = owner
-        self.backlog.join(run)
-        if self.seats.has_needs(run):
+        if not self.teams.is_modest(owner.team):  # Otherwise the long queue is another team's.
+            self.backlog.join(run)
+        if self.seats.needs(run):
             self._returning.append(run)
 
     def sleep(self, run: str, until: float, longest_call: float) -> None:
@@ -184,6 +210,7 @@ class Quota(Generic[H]):
         self._dozing.pop(run, None)
         self.seats.remove(run)
         self.backlog.leave(run)
+        self._orphans.end_pause(run)
 
     def reached(self, now: float, guess: Charge | None = None) -> None:
         """Note that a script has reached a call, be it done, in flight or still to send. This is the true demand.
@@ -215,7 +242,7 @@ class Quota(Generic[H]):
         weight = weight or Weight(tokens)
         claim = _Claim(run, owner, State.ASKING, weight, now, leaves_later=leaves_later, scope=scope)
         self._claims[holder] = claim
-        self._asking.put(holder, owner)
+        self._asking.put(holder, self._place_in_line(claim))
         self._unblocked.append(claim)
         self._want(claim, 1)
         if run in self._joining:
@@ -241,14 +268,16 @@ class Quota(Generic[H]):
         """Of a run's guesses with equal odds, the lowest `number` goes first. The rest is as in `need`."""
         weight = weight or Weight(tokens)
         claim = self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number)
-        claim.scope, claim.leaves_later, claim.turn = scope, leaves_later, self.backlog.next_turn(run)
+        claim.odds, claim.scope, claim.leaves_later, claim.turn = 0.0, scope, leaves_later, self.backlog.next_turn(run)
         self._hoping_keys[scope.key] += 1
+        self._hoping_runs[run] += 1
         self.rank(holder, odds)
 
     def rank(self, holder: H, odds: float) -> None:
         claim = self._claims[holder]
-        claim.odds = odds
+        was_sure, claim.odds = claim.odds >= SURE, odds
         if claim.state is State.HOPING:
+            self._sure[claim.owner] += (odds >= SURE) - was_sure
             self._shelved.pop(holder, None)
             age = self.seats.age(claim.run) if claim.turn is None else claim.turn
             self._hoping.put(holder, claim.owner, odds, age, claim.number)
@@ -256,8 +285,9 @@ class Quota(Generic[H]):
     def promote(self, holder: H) -> None:
         """The script has reached a guess that is in flight."""
         claim = self._guessing.pop(holder)
+        self._end_debt(holder, claim)
+        self._speculative -= claim.guess
         claim.state, claim.guess = State.NEEDED, False
-        self._speculative -= 1
         self._needed += 1
         self._want(claim, 1)
         self._hoping.gave_back(claim.owner)
@@ -277,6 +307,25 @@ class Quota(Generic[H]):
         """Abandon a call whose end may never be seen. The time for which it keeps its slot is then not a call's."""
         self.abandon(holder)
         self._flying.pop(holder, None)
+        if not (claim := self._claims[holder]).is_lost:
+            claim.is_lost = True
+            self._count_lost(claim.run, 1)
+
+    def _count_lost(self, run: str, change: int) -> None:
+        if self._orphans.count(run, change) and self.seats.needs(run):
+            for holder in [holder for holder in self._asking if self._claims[holder].run == run]:
+                self._asking.put(holder, self._place_in_line(self._claims[holder]))
+
+    def _place_in_line(self, claim: _Claim) -> Owner:
+        return claim.owner._replace(priority=LAST) if self._is_displaced(claim) else claim.owner
+
+    def _is_displaced(self, claim: _Claim) -> bool:
+        return claim.run in self._orphans.runs and claim.owner.priority != FIRST
+
+    def _end_debt(self, holder: H, claim: _Claim) -> None:
+        if claim.is_owed:
+            claim.is_owed = False
+            del self._owed[claim.owner.team][holder]
 
     def release(
         self,
@@ -304,9 +353,15 @@ class Quota(Generic[H]):
         elif claim.state is State.HOPING:
             self._end_hope(holder)
         else:
+            was_needed = claim.state is State.NEEDED
             self.abandon(holder)
+            if was_needed and not self.seats.needs(claim.run):
+                self._orphans.begin_pause(claim.run, now)
             self._leaving -= claim.leaving
-            (self._hoping if claim.guess else self._asking).gave_back(claim.owner)
+            (self._hoping if claim.is_early else self._asking).gave_back(claim.owner)
+            self._end_debt(holder, claim)
+            if claim.is_lost:
+                self._count_lost(claim.run, -1)
             self.teams.hold(claim.owner.team, -1, now)
             self.congestion.ended(holder, now, answered=tokens is not None)
             took, was_seen = now - claim.since, self._flying.pop(holder, None) is not None
@@ -317,6 +372,7 @@ class Quota(Generic[H]):
             else:
                 self._free(claim.guess)
                 self.longest.note(took * was_seen, now)
+                self._turnover.note_end(now, self._empty_seats())
             stated = None if tokens is None else Tokens(tokens - output, output)
             self._count_for_team(claim, -1, now)
             if claim.charge and unused:
@@ -341,15 +397,9 @@ class Quota(Generic[H]):
         self._rates_at(now)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
-        while self._asking and self._busy < slots:
-            claim = self._claims[holder := self._asking.best()]
-            if lacking := self._rates.lacking(claim.weight):
-                self.teams.note_short_of(lacking)
-                break
-            self._asking.discard(holder)
-            todo.append(Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess))
-            self._start(holder, claim, State.NEEDED, now)
-            self._needed += 1
+        self._is_rationed = self._is_congested = False
+        while self._busy < slots and (start := self._start_owed_guess(now) or self._start_needed(slots, now)):
+            todo.append(start)
         self._note_blocked(slots)
         while (run := self._next_to_seat(slots, now)) is not None:
             del self._joining[run]
@@ -363,15 +413,17 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
-            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), self._guessing.items())
+            self._cancel_debts()
+            guesses = (each for each in self._guessing.items() if each[1].guess)
+            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), guesses)
         elif self._speculative and self._committed() > slots:
             todo += self._preempt(self._committed() - self._leaving - slots, self._overdue_guesses(now))
         if not self.drains and (surplus := self.congestion.surplus(now)):
-            guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
+            guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).is_early)
             troubled = (each for each in guesses if self.congestion.is_troubled(each[1].scope, now))
             todo += self._preempt(surplus - self._leaving, troubled)
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
-        self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
+        last = len(todo) + most_guesses
         passed_over: list[H] = []
         self._review_shelf(now)
         has_spare = self.drains and self.limit.goal is None and slots > 2  # One is the seat, and one for guesses.
@@ -383,8 +435,7 @@ class Quota(Generic[H]):
             holder = self._hoping.best()
             claim = self._claims[holder]
             if self.backlog.forbids(claim.run, claim.odds, now):
-                self._hoping.discard(holder)
-                self._shelved[holder] = claim
+                self._shelve(holder)
                 continue
             if has_rates and not self._rates.admits_guess(claim.weight, self._pace(now)):
                 break
@@ -408,6 +459,62 @@ class Quota(Generic[H]):
         if is_full and self._hoping and self._claims[self._hoping.best()].odds >= SURE:
             self.backlog.note_full(now)
         return todo
+
+    def _start_needed(self, slots: float, now: float) -> Start[H] | None:
+        """Give a free slot to the next needed call, if that can go."""
+        if not self._asking:
+            return None
+        claim = self._claims[holder := self._asking.best()]
+        if self._is_displaced(claim) and self._busy + self._orphans.seats_to_leave(now) >= slots:
+            return None
+        if lacking := self._rates.lacking(claim.weight):
+            self.teams.note_short_of(lacking)
+            return None
+        self._asking.discard(holder)
+        start = Start(holder, now - claim.since if claim.blocked else 0.0, claim.behind_guess)
+        self._start(holder, claim, State.NEEDED, now)
+        self._needed += 1
+        return start
+
+    def _start_owed_guess(self, now: float) -> Start[H] | None:
+        """Give a free slot to a guess whose team is owed one, unless such a team has a needed call waiting."""
+        if self.teams.caps is None or self._asking.best_among(self._is_owed) is not None:
+            return None
+        if self._asking and self._claims[self._asking.best()].owner.priority == FIRST:
+            return None
+        while (holder := self._hoping.best_among(self._is_owed)) is not None:
+            claim = self._claims[holder]
+            if self.backlog.forbids(claim.run, claim.odds, now):
+                self._shelve(holder)
+                continue
+            if self._has_rates() and not self._rates.admits_guess(claim.weight, self._pace(now)):
+                return None
+            if not self._provider_admits(claim, claim.scope, now, is_unknown=False):
+                return None
+            self._end_hope(holder)
+            claim.guess, claim.is_owed = False, True
+            self._guessing[holder] = self._owed[claim.owner.team][holder] = claim
+            self._start(holder, claim, State.GUESSING, now)
+            return Start(holder)
+        return None
+
+    def _is_owed(self, team: str) -> bool:
+        return self.teams.owed(team) > 0
+
+    def _cancel_debts(self) -> None:
+        """Count the latest guesses of teams that now have more than they are owed as speculation."""
+        for team, guesses in self._owed.items():
+            if not guesses or (surplus := -self.teams.owed(team)) <= 0:
+                continue
+            surplus -= self._hoping.by_team()[0][team] - len(guesses)  # Its other guesses go first.
+            while guesses and surplus > 0:
+                claim = guesses.popitem()[1]
+                claim.guess, claim.is_owed = True, False
+                self._speculative, surplus = self._speculative + 1, surplus - 1
+
+    def _shelve(self, holder: H) -> None:
+        self._hoping.discard(holder)
+        self._shelved[holder] = self._claims[holder]
 
     def _review_shelf(self, now: float) -> None:
         """Put a batch's doubtful guesses back in line, once the quota has had slots to spare for long enough."""
@@ -434,9 +541,14 @@ class Quota(Generic[H]):
     def _end_hope(self, holder: H) -> None:
         self._hoping.discard(holder)
         self._shelved.pop(holder, None)
-        self._hoping_keys[key := self._claims[holder].scope.key] -= 1
-        if not self._hoping_keys[key]:
-            del self._hoping_keys[key]
+        claim = self._claims[holder]
+        _take(self._sure, claim.owner, claim.odds >= SURE)
+        _take(self._hoping_keys, claim.scope.key)
+        _take(self._hoping_runs, claim.run)
+
+    def _rest_of_fan(self, holder: H) -> int:
+        """Return how many guesses of its run wait. A run waits for its last one, so a short rest saves most."""
+        return min(_WIDE_FAN, self._hoping_runs[self._claims[holder].run])
 
     def wake_at(self, now: float) -> float | None:
         """When the passing of time alone may next give `step` something to say."""
@@ -445,6 +557,8 @@ class Quota(Generic[H]):
             times.append(self.seats.next_recall(self._notice()))
             if self.drains and self._committed() > self.limit.slots:
                 times.append(now + _WAKING_SECONDS / 5)  # A guess may become overdue.
+        if self._asking and self._orphans.seats_to_leave(now):
+            times.append(self._orphans.next_change())
         if self._shelved:
             times.append(self.backlog.full_until)
         if self._paced_to >= now and self._may_guess():
@@ -459,13 +573,13 @@ class Quota(Generic[H]):
         claim.state = state
         claim.since = self._flying[holder] = now
         self._busy += 1
-        (self._hoping if claim.guess else self._asking).took(claim.owner)
+        (self._hoping if claim.is_early else self._asking).took(claim.owner)
         self.teams.hold(claim.owner.team, 1, now)
         tokens, output = self._tokens(claim.weight)
-        self.congestion.sent(holder, claim.run, now, claim.guess, tokens, claim.scope, output)
+        self.congestion.sent(holder, claim.run, now, claim.is_early, tokens, claim.scope, output)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
-            claim.charge = self._rates.charge(claim.weight, claim.guess)
+            claim.charge = self._rates.charge(claim.weight, claim.is_early)
             self._count_for_team(claim, 1, now)
             if not claim.leaves_later:
                 self._rates.date(claim.charge)
@@ -533,19 +647,20 @@ class Quota(Generic[H]):
         while self._returning:
             if (run := self._returning.pop()) in self._joining:
                 return run
-        if not (self._joining and self._has_seat(slots, now)):
+        if not (self._joining and self._rates.admits_run(self._pace(now), self.seats.total + 1)):
             return None
+        if not self._has_seat(slots):  # The seats of a crowded quota are all taken, and its calls take turns.
+            joining = self._joining.items() if self.teams.caps is not None else ()
+            return next((run for run, owner in joining if self.teams.is_modest(owner.team)), None)
         return max(self._joining, key=lambda run: self._standing(self._joining[run]))
 
     def _standing(self, owner: Owner) -> tuple[float, int]:
         """Return what is highest for the owner with the best right to a slot. A priority counts within its team."""
         return -self.teams.load(owner.team), owner.priority
 
-    def _has_seat(self, slots: float, now: float) -> bool:
+    def _has_seat(self, slots: float) -> bool:
         on_credit = min(self.limit.on_credit, self._speculative)
-        if (self._speculative or self.limit.may_grow) and self._committed() >= slots + on_credit:
-            return False
-        return self._rates.admits_run(self._pace(now), self.seats.total + 1)
+        return not (self._speculative or self.limit.may_grow) or self._committed() < slots + on_credit
 
     def _may_guess(self) -> bool:
         is_full = self.limit.guesses is not None and self._speculative >= self.limit.guesses
@@ -563,12 +678,14 @@ class Quota(Generic[H]):
         """Slots that are in use or kept for needed calls."""
         return self._busy - self._needed + self.seats.kept
 
+    def _empty_seats(self) -> int:
+        return self.seats.kept - self._needed - len(self._asking)
+
     def _want(self, claim: _Claim, change: int) -> None:
         run, priority = claim.run, claim.owner.priority
-        self._priorities[priority] += change
-        if not self._priorities[priority]:
-            del self._priorities[priority]
+        _take(self._priorities, priority, -change)
         self.seats.need(run, change)
+        self._orphans.end_pause(run)
 
     # Readings.
 
@@ -600,8 +717,19 @@ class Quota(Generic[H]):
     def has_guesses_waiting(self) -> bool:
         return bool(self._hoping)
 
+    def credit(self, now: float) -> int:
+        """Return how many new runs could sit in empty seats until calls end."""
+        return self._turnover.credit(now, self._empty_seats())
+
+    def swamped(self) -> list[Owner]:
+        """Return those who have sure guesses waiting for over half of the slots, if that is for want of slots."""
+        slots = self.limit.slots
+        if not slots or self._committed() < slots - self.limit.reserve:
+            return []
+        return [owner for owner, count in self._sure.items() if count > slots // 2]
+
     def has_guesses_out(self) -> bool:
-        return self._speculative > 0
+        return self._speculative > 0 or any(self._owed.values())
 
     def charge_of(self, holder: H) -> Charge | None:
         """Return what a call that has started counts for under the limits by the minute."""
@@ -615,19 +743,30 @@ class Quota(Generic[H]):
         self.teams.now = now
         (needed, asking), (guessing, hoping) = self._asking.by_team(), self._hoping.by_team()
         asks, size = [], self._rates.typical(kind)
+        if kind == "slots":  # A run that waits for its seat is about to call.
+            needed += Counter(owner.team for owner in self._joining.values())
         for team, calls in (needed + asking + guessing + hoping).items():
             firm = needed[team] + asking[team]
             if kind == "slots":
-                asks.append(Ask(team, firm, calls, firm, calls))
+                asks.append(Ask(team, firm, calls, firm + self._debt(team, asking[team], hoping[team]), calls))
             else:
                 waiting = asking[team], asking[team] + hoping[team]
                 asks.append(Ask(team, firm, calls, *(self.teams.appetite(team, kind, it * size) for it in waiting)))
         return tuple(asks)
 
+    def _debt(self, team: str, asking: int, hoping: int) -> int:
+        """Return how many guesses a team is owed, in flight or waiting, if so many of its calls wait."""
+        return len(self._owed[team]) + int(min(hoping, max(0, self.teams.owed(team) - asking)))
+
     def demand(self, now: float) -> Demand:
         self._advance_seats(now)
         scripts, waiting = self.seats.total + len(self._joining), map(self._next_of, (self._asking, self._hoping))
         oldest = next((self._claims[holder] for holder in self._asking), None)
+        owed = owed_out = sum(map(len, self._owed.values()))
+        if self.teams.caps is not None:
+            asking, hoping = self._asking.by_team()[1], self._hoping.by_team()[1]
+            owed = sum(self._debt(team, asking[team], hoping[team]) for team in {*hoping, *self._owed})
+        displaced = sum(map(self.seats.needs, self._orphans.runs)) - self._orphans.seats_to_leave(now)
         return Demand(
             busy=self._busy,
             needed=self._needed,
@@ -636,9 +775,13 @@ class Quota(Generic[H]):
             seats=len(self.seats),
             empty_seats=self.seats.kept - self._needed,
             lent_seats=self.seats.lent_at_home,
-            guessing=self._speculative,
+            guessing=self._speculative + owed_out,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
+            owed=owed,
+            owed_out=owed_out,
+            lost=self._orphans.runs.total(),
+            displaced=max(0, displaced),
             rates=self._rates_at(now).appetites(self._pace(now), scripts, *waiting) if self._has_rates() else {},
             longest_call=self._longest_seen(now),
             priorities=tuple(sorted(self._priorities.items())),

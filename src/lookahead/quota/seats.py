@@ -63,8 +63,9 @@ class Seats:
         seat = self._seats.get(run)
         return seat.age if seat else 0
 
-    def has_needs(self, run: str) -> bool:
-        return run in self._needs
+    def needs(self, run: str) -> int:
+        """Return how many needed calls a run has, waiting or in flight."""
+        return self._needs.get(run, 0)
 
     def next_recall(self, notice: float) -> float:
         """Return the earliest time at which `advance` may take a seat back."""

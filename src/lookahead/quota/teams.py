@@ -3,6 +3,10 @@
 At a gateway, the team that has least for its weight goes next. What it "has" is measured in whatever the quota last ran
 short of: slots, or one of its limits by the minute. A team that asks for nothing is never in line, so its share goes to
 the others. Between gateways, a team's weight is split as its calls are. journal/teams-shares.md has the figures.
+
+A quota is *crowded* when needed calls alone fill it, as a large batch's do. No guess could start then, so one team
+would cost all others their lookahead. Instead, a team is *owed* the slots of its share, for guesses too, and the teams
+that have borrowed beyond theirs give way.
 """
 
 from __future__ import annotations
@@ -18,6 +22,7 @@ K = TypeVar("K", bound=Hashable)
 
 _MEMORY_SECONDS = 15.0  # What a team has used fades by a factor of e in this time.
 _PAST_OVER_PRESENT = 3  # Slots are whole, so a part such as 2.5 can only be met on average.
+_MOST_NEEDED = 0.5  # A team whose needed calls take so much of its share keeps the rest for its seats.
 _GROWTH = 2  # A team whose calls wait for a rate asks for this many times what it has lately got.
 
 
@@ -27,7 +32,7 @@ class Ask(NamedTuple):
     team: str
     needed_calls: int  # In flight or waiting.
     calls: int  # The same with its guesses.
-    needed: float  # In slots, or in an amount a minute.
+    needed: float  # In slots, with the guesses that it is owed, or in an amount a minute.
     wanted: float  # The same with its guesses.
 
 
@@ -65,6 +70,23 @@ def dues(
     return {gateway: round(part) for gateway, part in sums.items()}
 
 
+def caps_at(
+    gateway: str, total: int, asks: Mapping[str, Sequence[Ask]], weights: Mapping[str, float]
+) -> dict[str, int]:
+    """Return up to how many slots at one gateway each team may guess in a crowded quota, if it wants over its share."""
+    needed, wanted = Counter[str](), Counter[str]()
+    for ask in (ask for each in asks.values() for ask in each):
+        needed[ask.team] += ask.needed_calls
+        wanted[ask.team] += ask.calls
+    shares = fill(total, wanted, weights)
+    caps = {team: 0 for team in wanted if wanted[team] > min(shares[team], _MOST_NEEDED * total)}
+    for ask in asks[gateway]:
+        if ask.team in caps and needed[ask.team] < _MOST_NEEDED * shares[ask.team]:
+            part = (ask.calls - ask.needed_calls) / (wanted[ask.team] - needed[ask.team])
+            caps[ask.team] = ask.needed_calls + round(part * (shares[ask.team] - needed[ask.team]))
+    return caps
+
+
 class _Use:
     """What one team has of a quota at this gateway."""
 
@@ -87,6 +109,7 @@ class TeamUse:
 
     def __init__(self) -> None:
         self.weights: Mapping[str, float] = {}  # It is empty if the cluster has no teams.
+        self.caps: Mapping[str, int] | None = None  # From `caps_at`, while the quota is crowded.
         self._scarce_rate, self._scarce_until = "", -math.inf
         self.now = 0.0
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
@@ -94,6 +117,16 @@ class TeamUse:
     @property
     def is_short_of_rate(self) -> bool:
         return self.now < self._scarce_until
+
+    def owed(self, team: str) -> float:
+        """Return how many more slots a team is owed here, or below 0 how many too many it has."""
+        if self.caps is None or self.is_short_of_rate:
+            return -math.inf
+        return self.caps.get(team, math.inf) - self._uses[team].held
+
+    def is_modest(self, team: str) -> bool:
+        """Tell whether the quota is crowded, and all that this team wants fits in its share."""
+        return self.owed(team) == math.inf
 
     def note_short_of(self, kind: str) -> None:
         """Note that a needed call has to wait for this limit by the minute."""

@@ -7,6 +7,7 @@ gateway works out the same fair division from the demand that all of them report
 
 from __future__ import annotations
 
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -17,11 +18,13 @@ from lookahead.quota.machine import Demand, least_of
 from lookahead.quota.meter import MINUTE
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import Appetite
-from lookahead.quota.teams import Ask, dues, split_weights
+from lookahead.quota.teams import Ask, caps_at, dues, split_weights
 from lookahead.store.members import Bid, Member, Want
 
 RECENT_SECONDS = 5.0
 SMALL_SHARE = 16  # Below this, one slot that idles until the next beat is a loss that shows.
+_CROWDED_SECONDS = 2.0  # A quota stays crowded for so long, since reports are late and runs pause between calls.
+_LEAST_RESERVE, _LEAST_PART = 8, 2  # So many slots of the reserve are never on credit, in all and at each gateway.
 _EMPTY_SEATS_FOR_ONE = 4  # Under a cancellable quota, so many empty seats do the work of one slot of the reserve.
 
 
@@ -59,8 +62,10 @@ def want_of(pool: Pool, demand: Demand) -> Want:
     scripts = demand.seats + demand.runs_waiting
     if pool.kind == "slots":
         seats = demand.needed + demand.empty_seats + demand.runs_waiting
-        guesses = seats + demand.guessing + demand.guesses_waiting
-        want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+        guesses, guessing = seats + demand.guessing + demand.guesses_waiting, demand.guessing - demand.owed_out
+        needed, seats = needed + demand.owed, seats + demand.owed
+        want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, guessing, scripts)
+        want = want._replace(owed=demand.owed, lost=demand.lost, displaced=demand.displaced)
         recent = guesses + demand.lent_seats  # Where slots are to spare, no seat need be lent.
         want = want._replace(recent=recent, lent=demand.lent_seats)
         return want._replace(seated=seats - demand.runs_waiting, priorities=demand.priorities)
@@ -96,6 +101,11 @@ def part_of(reserve: int, gateways: int) -> int:
     return -(-reserve // gateways) if reserve >= gateways else 0
 
 
+def _credit_of(want: Want, part: int, gateways: int) -> int:
+    """Return how much of its `part` of the reserve a gateway can do without, since its calls keep ending."""
+    return max(0, min(want.credit, part - max(_LEAST_PART, part // 4, -(-_LEAST_RESERVE // gateways))))
+
+
 def _asks(wants: Mapping[str, Want]) -> dict[str, list[Ask]]:
     return {name: [Ask(*fields) for fields in want.teams] for name, want in wants.items()}
 
@@ -111,28 +121,31 @@ def divide(
     # Those that wait go first, in turn, so a quota smaller than the number of gateways goes round them.
     names = sorted(wants, key=lambda name: (not wants[name].waited, wants[name].turn, name))
     order = [wants[name] for name in names]
-    parts = [0] * len(names)
+    # Slots that lost calls hold can serve no demand, wherever it is.
+    lost = _fill(total, [want.lost for want in order], [1] * len(names))
+    parts, total = [0] * len(names), total - sum(lost)
 
     def meet(levels: list[int], weights: list[int]) -> dict[str, int]:
         room = [max(0, level - part) for level, part in zip(levels, parts, strict=True)]
         for i, more in enumerate(_fill(total - sum(parts), room, [max(1, weight) for weight in weights])):
             parts[i] += more
-        return dict(zip(names, parts, strict=True))
+        return {name: part + held for name, part, held in zip(names, parts, lost, strict=True)}
 
     scripts = [want.scripts for want in order]
     # Two large calls could each wait for ever on half of the tokens, so the first gets its whole lump.
     parts[0] = min(total, order[0].lump)
-    asks = _asks(wants)
+    asks, pressing = _asks(wants), [want.needed - want.displaced for want in order]
     has_rivals = len({ask.team for each in asks.values() for ask in each}) > 1
     if not has_rivals:  # Otherwise a priority orders a team's calls at each gateway, and moves no share.
         for least in sorted({priority for want in order for priority, _ in want.priorities}, reverse=True)[:-1]:
             urgent = [sum(count for priority, count in want.priorities if priority >= least) for want in order]
-            meet(urgent, urgent)
+            meet([*map(min, urgent, pressing)], urgent)
     elif total >= 2 * len(names):  # A smaller one has to go round.
         due = dues(total, asks, teams or {}, with_guesses=False)
         meet([min(want.needed, 1) for want in order], scripts)
-        levels = [min(wants[name].needed, due[name]) for name in names]
+        levels = [*map(min, pressing, (due[name] for name in names))]
         meet(levels, levels)
+    meet(pressing, pressing)
     meet([want.needed for want in order], [want.needed for want in order])
     firm = meet([want.seats for want in order], scripts)
     # A few empty seats let a new run start without waiting for another gateway's guesses to end.
@@ -140,16 +153,17 @@ def divide(
     if reserve and any(want.waited for want in order):
         # Guesses in flight cannot be taken back, so a run that waits beside them gets a slot of another's reserve.
         meet([want.seats + want.guessing for want in order], scripts)
-    kept = part_of(reserve, len(names))
-    meet([want.seats + max(spare, kept) for want in order], scripts)
+    part = part_of(reserve, len(names))
+    kept = {name: part - _credit_of(wants[name], part, len(names)) for name in names}
+    meet([wants[name].seats + max(spare, kept[name]) for name in names], scripts)
     # A gateway that stalls keeps its share, so a seat that may soon be wanted back never goes to another's guesses.
-    meet([want.seats + want.lent + kept for want in order], scripts)
+    meet([wants[name].seats + wants[name].lent + kept[name] for name in names], scripts)
     if has_rivals:
-        due = dues(max(0, total - kept * len(names)), asks, teams or {}, with_guesses=True)
-        levels = [min(wants[name].guesses, due[name]) + kept for name in names]
+        due = dues(max(0, total - sum(kept.values())), asks, teams or {}, with_guesses=True)
+        levels = [min(wants[name].guesses, due[name]) + kept[name] for name in names]
         meet(levels, levels)
-    meet([want.guesses + kept for want in order], scripts)
-    return firm, meet([want.recent + want.recent // 4 + 2 + kept for want in order], scripts)
+    meet([wants[name].guesses + kept[name] for name in names], scripts)
+    return firm, meet([wants[name].recent + wants[name].recent // 4 + 2 + kept[name] for name in names], scripts)
 
 
 class Share:
@@ -170,6 +184,9 @@ class Share:
         self.weights_here: dict[str, float] = {}  # Of the teams that have calls at this gateway.
         self.needed_by_team: Counter[str] = Counter()  # The needed calls at all gateways.
         self.busy_in_all = 0
+        self.has_queue = False  # Set this while the cluster has queued runs.
+        self.caps: dict[str, int] | None = None  # As in `TeamUse`.
+        self._crowded_until = -math.inf
         self._waits: list[float] = []  # Of the other gateways.
         self._said_waiting = False
         self._recent = Peak(RECENT_SECONDS)
@@ -185,6 +202,8 @@ class Share:
         if want.waited and not 0 < self.want.waited <= want.waited:
             turn = 1 + max((other.turn for other in live.values()), default=0)
         self._recent.note(want.guesses, now)
+        if failing or self.pool.cancellable:
+            want = want._replace(credit=0)
         self.want = want = want._replace(recent=max(want.recent, int(self._recent.at(now))), turn=turn)
         total = max(
             0, self.pool.total - sum(other.held.get(self.name, 0) for other in others if other.boot not in live)
@@ -195,8 +214,8 @@ class Share:
             wants = {boot: each._replace(scripts=1) for boot, each in wants.items()}
         firm, whole = divide(total, wants, reserve, self.teams)
         if self.teams:
-            self._note_teams(wants)
-        self._split_reserve(part_of(reserve, len(live) + 1), is_calm=not failing)
+            self._note_teams(wants, total, now)
+        self._split_reserve(part_of(reserve, len(wants)), len(wants), is_calm=not failing)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
             # Guesses in flight run on beside the seats. They are not hung up on for guesses elsewhere.
@@ -214,23 +233,28 @@ class Share:
         self._waits = [other.waited for other in live.values()]
         self.hold_guesses = any(self._waits) or self.size > self.target
 
-    def _split_reserve(self, reserve: int, is_calm: bool) -> None:
+    def _split_reserve(self, reserve: int, gateways: int, is_calm: bool) -> None:
         """Let guesses have as much of this gateway's reserve as its empty seats can stand in for.
 
-        A new run's call then uses an empty seat for as long as a hang-up takes. In a fault the whole reserve is kept,
-        since many runs may then call at once.
+        A new run's call then uses an empty seat for as long as a hang-up takes, or until another call ends. In a fault
+        the whole reserve is kept, since many runs may then call at once.
         """
         empty = max(0, self.want.seated - self.want.needed) if self.pool.cancellable and is_calm else 0
-        self._on_credit = min(reserve, empty // _EMPTY_SEATS_FOR_ONE)
+        self._on_credit = min(reserve, empty // _EMPTY_SEATS_FOR_ONE) + _credit_of(self.want, reserve, gateways)
         self._reserve = reserve - self._on_credit
 
-    def _note_teams(self, wants: Mapping[str, Want]) -> None:
+    def _note_teams(self, wants: Mapping[str, Want], total: int, now: float) -> None:
         asks = _asks(wants)
         split = split_weights(asks, self.teams, with_guesses=not any(want.waited for want in wants.values()))
         self.weights_here = {team: weight for (boot, team), weight in split.items() if boot == self._boot}
         self.needed_by_team, self.busy_in_all = Counter(), sum(want.busy for want in wants.values())
         for ask in (ask for each in asks.values() for ask in each):
             self.needed_by_team[ask.team] += ask.needed_calls
+        # Queued runs would have the slots that owed guesses take, so those count for as long as there is a queue.
+        needed = sum(it.pending + it.owed * self.has_queue for it in wants.values())
+        if self.pool.kind == "slots" and needed > total >= 2 * len(wants) and len(self.teams) > 1:
+            self._crowded_until = now + _CROWDED_SECONDS
+        self.caps = caps_at(self._boot, total, asks, self.teams) if now < self._crowded_until else None
 
     def _reserve_for_moves(self, others: Sequence[Member], failing: Collection[str]) -> int:
         """Return how much to add to the reserve, so that the runs of failing gateways find free slots at the rest."""
@@ -307,7 +331,9 @@ def plan_quota(
     """Plan this gateway's shares of one quota, and give its gate its part of the limit. `teams` has their weights."""
     demand, part = gate.demand(), limit
     for share in shares:
-        want, share.teams = want_of(share.pool, demand), teams
+        want, share.teams, share.has_queue = want_of(share.pool, demand), teams, gate.quota.backlog.has_queue
+        if share.pool.kind == "slots":
+            want = want._replace(credit=gate.quota.credit(gate.now()))
         if teams:
             want = want._replace(teams=tuple(map(tuple, gate.quota.asks(share.pool.kind, gate.now()))))
         share.plan(want, others, now, failing)
@@ -315,5 +341,7 @@ def plan_quota(
         gate.quota.teams.weights = teams | share.weights_here
     gate.others_guess = any(share.others_guess for share in shares)
     hold = any(share.hold_guesses for share in shares)
-    if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
+    caps = next((share.caps for share in shares if share.pool.kind == "slots"), None)
+    if (part, hold, caps) != (gate.quota.limit, gate.quota.hold_guesses, gate.quota.teams.caps):
+        gate.quota.teams.caps = caps
         gate.resize(part, hold)

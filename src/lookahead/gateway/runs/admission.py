@@ -3,6 +3,9 @@
 A quota is full when needed calls, in flight or waiting, are a little more than its slots, or when they wait long.
 Guesses do not count, since they give way. A full quota still lets in the runs of whoever has less than a fair part
 of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
+
+A quota can also be full of sure guesses, as when its provider is slow. One more run of a program whose live runs have
+many of those waiting would only take slots from them. It stays queued, for part of the time that such runs gain.
 """
 
 from __future__ import annotations
@@ -18,12 +21,16 @@ from lookahead.gateway.members.peers import Peers
 from lookahead.gateway.members.shares import Share
 from lookahead.gateway.runs.places import Places
 from lookahead.gateway.runs.programs import Program, Programs
+from lookahead.quota.fairness import Owner
 from lookahead.quota.teams import fill
+from lookahead.store.members import Want
 from lookahead.store.turns import Line, Turns
 
 _OVERFILL = 1.1  # So that a call is ready for each slot that comes free.
 _LONG_WAIT_SECONDS = 2.0  # The provider, or a limit by the minute, is giving less than the slots would.
 _START_SECONDS = 3.0  # For so long, a new script that has not yet needed a quota is expected to.
+_PATIENCE = 0.5  # Of the seconds that a program's runs gain from lookahead.
+_FEWER = 0.8
 _UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gateway for their seats.
 
 
@@ -115,6 +122,8 @@ class Admission:
     def has_room(self, program: str, arriving: int) -> bool:
         """For one more run, beside so many submits that are under way."""
         known = self.programs[program]
+        if known.gain and any(owner.program == program for owner in self._swamped()):
+            return False
         return all(
             room.runs > arriving for quota, room in self._rooms(one_by_one=True).items() if known.may_need(quota)
         )
@@ -126,9 +135,12 @@ class Admission:
             for quota, room in self._rooms().items()
         ]
         crowds += [places] if places else []
+        swamped = self._swamped()
+        kept = {line for line in lines if Owner(line.submitter, line.program, line.priority, line.team) in swamped}
+        kept = set(filter(self._can_wait, kept))
 
         def admit(line: Line) -> bool:
-            if not all(crowd.admits(line) for crowd in crowds):
+            if line in kept or not all(crowd.admits(line) for crowd in crowds):
                 return False
             for crowd in crowds:
                 crowd.add(line)
@@ -136,11 +148,25 @@ class Admission:
 
         return self._turns.deal(lines, most, admit, weights, places.take if places else lambda _: True)
 
+    def _swamped(self) -> set[Owner]:
+        quotas = (share.pool.quota for share in self._peers.shares if share.pool.kind == "slots")
+        return {owner for quota in quotas for owner in self._peers.hub.gates[quota].quota.swamped()}
+
+    def _can_wait(self, line: Line) -> bool:
+        """Tell whether a line's first run can be left to a gateway with fewer, or would gain back its wait so far."""
+        reports = {it.boot: it.report for it in self._peers.members if it.state == "live"}
+        own = reports[self._boot].running if self._boot in reports else 0
+        if any(it.room and it.running < _FEWER * own for it in reports.values()):
+            return True
+        lead = self._peers.hub.store_lead
+        return lead is not None and time.monotonic() + lead - line.oldest < _PATIENCE * self.programs[line.program].gain
+
     def _rooms(self, one_by_one: bool = False) -> dict[str, Room]:
         """Each gateway takes only its part of what is free, unless it adds runs slowly enough for others to hear."""
         now = time.monotonic()
         self._starting = {run: each for run, each in self._starting.items() if each.until > now}
         others = [other.report for other in self._peers.members if other.state == "live" and other.boot != self._boot]
+        own = next((it.report.wants for it in self._peers.members if it.boot == self._boot), {})
         gateways = 1 + sum(not other.draining for other in others)
         rooms: dict[str, Room] = {}
         for share in self._peers.shares:
@@ -150,12 +176,15 @@ class Admission:
                 runs = 0
             elif share.pool.kind == "slots":
                 wants = [other.wants[share.name] for other in others if share.name in other.wants]
-                free = _OVERFILL * share.pool.total - demand.needed - demand.waiting - sum(it.needed for it in wants)
+                # The others divide the same free part, so what this gateway has added since its beat is its own.
+                reported = own.get(share.name, Want()).pending
+                free = _OVERFILL * share.pool.total - reported - sum(it.pending for it in wants)
                 starting = sum(
                     base_of(quota) not in each.needed and each.program.may_need(quota)
                     for each in self._starting.values()
                 )
-                runs = math.ceil(free / gateways) - starting
+                pending = demand.needed + demand.waiting + max(starting, demand.runs_waiting)
+                runs = math.ceil(free / gateways) - (pending - reported)
                 if one_by_one:
                     scripts = demand.seats + demand.runs_waiting + sum(it.scripts for it in wants)
                     runs = max(runs, share.pool.total - scripts)

@@ -375,6 +375,8 @@ class Host:
         if session.ended.done():
             if (ending := session.ended.result()) and not ending.park:
                 self.counters["runs_errored" if ending.code else "runs_succeeded"] += 1
+                if not ending.code:
+                    witness.program.note_gain(session.credit)
                 if self.on_exit:
                     self._spawn(self.on_exit(run))
             return False

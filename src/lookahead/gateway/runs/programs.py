@@ -22,9 +22,14 @@ class Program:
     quotas: set[str | None] = field(default_factory=set)  # Those that its runs have needed.
     has_finished: bool = False  # Until a run has ended well, it may need any other quota too.
     is_timed: bool = False
+    gain: float = 0.0  # The seconds that its runs have lately gained from lookahead, on the low side.
 
     def may_need(self, quota: str) -> bool:
         return base_of(quota) in self.quotas or not self.has_finished
+
+    def note_gain(self, seconds: float) -> None:
+        """Take in a run that has ended well. A smaller gain is believed at once."""
+        self.gain = max(0.0, min(seconds, self.gain + (seconds - self.gain) * _WEIGHT))
 
     def learn(self, usage: Usage) -> None:
         self.imports.update(usage.imports)

@@ -1,0 +1,174 @@
+"""A cluster's quota when it is full, crowded by a batch, or holds the calls of lost runners. All on a virtual clock."""
+
+import asyncio
+from statistics import fmean, median
+
+import pytest
+from support.slot_cluster import Cluster, Shape
+from support.virtual import run_virtually
+
+from lookahead.quota.fairness import FIRST, Owner
+from lookahead.quota.limit import Limit, reserve_of
+from lookahead.quota.machine import Preempt, Quota, Start
+
+pytestmark = pytest.mark.quick
+
+TEAMS = {"batch": 1, "light": 1, "idle": 1}
+SMALL, ROW = Shape("small", 1, 8, 1, seconds=4, spread=0), Shape("row", 2, 6, 1, seconds=5)
+
+
+def started(todo):
+    return [it.holder for it in todo if isinstance(it, Start)]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_most_of_a_large_quotas_reserve_goes_to_guesses_and_no_needed_call_waits_for_that(seed):
+    async def scenario():
+        cluster = Cluster(800, 2, seed=seed, gap=0.1)
+        await asyncio.sleep(1)
+        runs = await cluster.arrive(5, [Shape("wide", 2, 20, other_seconds=2), Shape("chain", 9, other_seconds=4)], 60)
+        return cluster, runs
+
+    cluster, runs = run_virtually(scenario())
+    full = [look for look in cluster.looks[-60:] if look.guesses_waiting > 50]
+    assert len(full) > 20
+    assert fmean(800 - look.busy - look.empty_seats for look in full) < 0.5 * reserve_of(800)
+    assert not cluster.waits_behind_guesses
+    assert max(run.first_call for run in runs[:-5] if run.shape.name == "chain") < 0.25
+
+
+def test_the_reserve_is_whole_while_no_call_ends():
+    quota = Quota(Limit(100))
+    for number in range(50):
+        quota.join(f"silent{number}")
+    for tick in range(100):
+        quota.need(tick, "busy", tick / 20)
+        quota.step(tick / 20)
+        quota.release(tick, tick / 20, tokens=0)
+    assert (quota.credit(5), quota.credit(6)) == (10, 0)
+
+
+def test_of_two_programs_the_run_with_fewer_guesses_waiting_goes_first():
+    quota = Quota(Limit(4))
+    for program, width in ("wide", 20), ("narrow", 3):
+        for number in range(width):
+            quota.guess((program, number), program, 0, 1.0, owner=Owner(program=program))
+    assert [program for program, _ in started(quota.step(0))] == ["narrow"] * 3 + ["wide"]
+
+
+@pytest.mark.parametrize(("cancellable", "seed"), [(False, 0), (True, 1)])
+def test_a_team_looks_ahead_beside_a_batch_that_keeps_the_quota_full(cancellable, seed):
+    async def scenario():
+        cluster = Cluster(60, 2, cancellable, TEAMS, seed, gap=0.1)
+        await asyncio.sleep(1)
+        for _ in range(400):
+            cluster.submit(ROW, "batch", is_batch=True)
+        await asyncio.sleep(5)
+        runs = await cluster.arrive(0.1, [SMALL], 150, "light")
+        await cluster.finish(runs)
+        return cluster, runs
+
+    cluster, runs = run_virtually(scenario())
+    assert max(run.first_call for run in runs) < 2 and median(run.took for run in runs) < 6  # In order it is 36 s.
+    assert fmean(look.busy for look in cluster.looks[20:] if look.queued) > 0.98 * 60
+    assert max(look.live for look in cluster.looks) < 100
+    assert not (cancellable and cluster.waits_behind_guesses)
+
+
+def crowded(cancellable=False, **caps):
+    quota = Quota(Limit(4, cancellable=cancellable))
+    quota.teams.weights, quota.teams.caps = TEAMS, {"batch": 0, **caps}
+    for number in range(6):
+        quota.need(f"row{number}", f"row{number}", 0, owner=Owner(team="batch"))
+    for number in range(6):
+        quota.guess(f"guess{number}", "run", 0, 1.0, owner=Owner(team="light"))
+    return quota
+
+
+def test_a_teams_guesses_stop_at_its_share_and_follow_its_needed_calls():
+    quota = crowded(light=3)
+    quota.need("needed", "run", 0, owner=Owner(team="light"))
+    assert [it for it in started(quota.step(0)) if it != "row0"] == ["needed", "guess0", "guess1"]
+
+
+def test_no_guess_is_owed_a_slot_unless_the_quota_is_crowded():
+    quota = crowded()
+    quota.teams.caps = None
+    assert started(quota.step(0)) == ["row0", "row1", "row2", "row3"]
+
+
+def test_guesses_beyond_a_share_that_has_shrunk_are_hung_up_on():
+    quota = crowded(cancellable=True, light=3)
+    quota.step(0)
+    assert quota.step(1) == []
+    quota.teams.caps = {"batch": 0, "light": 2}
+    assert quota.step(2) == [Preempt("guess2")] and quota.step(2) == []
+
+
+@pytest.mark.parametrize(("gateways", "seed"), [(1, 0), (3, 1)])
+def test_runs_that_outlive_a_lost_runner_keep_their_seats(gateways, seed):
+    async def scenario():
+        cluster = Cluster(300, gateways, seed=seed, gap=0.1)
+        await asyncio.sleep(1)
+        runs = await cluster.arrive(18, [Shape("long", 40, 6, 1, seconds=5)], 10)
+        await asyncio.sleep(15)
+        lost = [run for number, run in enumerate(runs) if number % 3]
+        for run in lost:
+            run.lose_runner(longest=45)
+        await asyncio.sleep(50)
+        return runs[::3], lost
+
+    survivors, lost = run_virtually(scenario())
+    assert max(run.longest_wait for run in survivors) < 1
+    assert 5 < max(run.longest_wait for run in lost) < 45
+
+
+def with_a_lost_call():
+    quota = Quota(Limit(2))
+    quota.need("lost", "resumed", 0)
+    quota.need("first", "survivor", 0)
+    quota.step(0)
+    quota.need("again", "resumed", 1)
+    quota.lose_sight("lost")
+    quota.release("first", 2, tokens=0)
+    return quota
+
+
+def test_a_displaced_run_gets_the_seat_of_one_that_stays_silent():
+    quota = with_a_lost_call()
+    assert quota.step(2) == [] and quota.wake_at(2) == 4
+    assert started(quota.step(4)) == ["again"]
+
+
+def test_a_run_has_its_place_in_line_back_once_its_lost_call_has_ended():
+    quota = with_a_lost_call()
+    for holder in "second", "third":
+        quota.need(holder, "survivor", 2, owner=Owner(priority=-1))
+    assert started(quota.step(2)) == ["second"]
+    quota.release("lost", 3)
+    assert started(quota.step(3)) == ["again"]
+
+
+def test_a_displaced_runs_call_that_is_at_its_server_already_still_goes_first():
+    quota = with_a_lost_call()
+    quota.need("second", "survivor", 2)
+    quota.need("moved", "resumed", 2, owner=Owner(priority=FIRST))
+    assert started(quota.step(2)) == ["moved"]
+
+
+def test_a_slow_providers_backlog_stays_queued_but_no_chain_waits_there():
+    async def scenario():
+        cluster, fan = Cluster(120, 1, gap=0.1), Shape("fan", 2, 12, seconds=5)
+        await asyncio.sleep(1)
+        arriving = asyncio.create_task(cluster.arrive(0.6, [fan], 240))
+        await asyncio.sleep(100)
+        cluster.slowdown = 5
+        await asyncio.sleep(60)
+        cluster.slowdown, chain = 1, cluster.submit(Shape("chain", 2))
+        await cluster.finish(runs := await arriving)
+        return cluster, runs, chain
+
+    cluster, runs, chain = run_virtually(scenario())
+    worst = max(cluster.looks, key=lambda look: look.live + look.queued)
+    assert worst.queued > worst.live / 3 and worst.busy > 100
+    assert chain.first_call < 2 and all(run.took < run.in_order for run in runs)
