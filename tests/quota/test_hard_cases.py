@@ -75,6 +75,21 @@ def test_a_team_looks_ahead_beside_a_batch_that_keeps_the_quota_full(cancellable
     assert not (cancellable and cluster.waits_behind_guesses)
 
 
+def test_a_team_starts_at_once_beside_a_batch_whose_calls_end_in_waves():
+    async def scenario():
+        cluster = Cluster(300, 2, weights=TEAMS)
+        await asyncio.sleep(1)
+        for _ in range(1000):
+            cluster.submit(Shape("row", 4, seconds=30, spread=0), "batch", is_batch=True)
+        await asyncio.sleep(3)
+        await cluster.finish(runs := await cluster.arrive(0.2, [Shape("one", 1, seconds=2)], 70, "light"))
+        return cluster, runs
+
+    cluster, runs = run_virtually(scenario())
+    assert max(run.first_call for run in runs) < 2
+    assert median(look.busy for look in cluster.looks) >= 0.98 * 300
+
+
 def crowded(cancellable=False, **caps):
     quota = Quota(Limit(4, cancellable=cancellable))
     quota.teams.weights, quota.teams.caps = TEAMS, {"batch": 0, **caps}

@@ -51,6 +51,7 @@ LONGEST_GUESS = SLOWEST_SECONDS + 120
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
 _PACE_TICK = 0.01
+_SLOTS_FOR_ONE_KEPT = 50
 _WIDE_FAN = 32  # Programs whose runs have this many guesses waiting share the slots evenly.
 _ANY_SCOPE, _WEIGHTLESS = Scope(), Weight()
 
@@ -398,7 +399,7 @@ class Quota(Generic[H]):
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
         self._is_rationed = self._is_congested = False
-        while self._busy < slots and (start := self._start_owed_guess(now) or self._start_needed(slots, now)):
+        while self._busy < slots and (start := self._start_owed_guess(slots, now) or self._start_needed(slots, now)):
             todo.append(start)
         self._note_blocked(slots)
         while (run := self._next_to_seat(slots, now)) is not None:
@@ -467,6 +468,9 @@ class Quota(Generic[H]):
         claim = self._claims[holder := self._asking.best()]
         if self._is_displaced(claim) and self._busy + self._orphans.seats_to_leave(now) >= slots:
             return None
+        may_take_last = claim.owner.priority == FIRST or self.teams.is_modest(claim.owner.team)
+        if not may_take_last and self._busy + self.kept_for_modest(now) >= slots:
+            return None
         if lacking := self._rates.lacking(claim.weight):
             self.teams.note_short_of(lacking)
             return None
@@ -476,11 +480,13 @@ class Quota(Generic[H]):
         self._needed += 1
         return start
 
-    def _start_owed_guess(self, now: float) -> Start[H] | None:
+    def _start_owed_guess(self, slots: float, now: float) -> Start[H] | None:
         """Give a free slot to a guess whose team is owed one, unless such a team has a needed call waiting."""
         if self.teams.caps is None or self._asking.best_among(self._is_owed) is not None:
             return None
         if self._asking and self._claims[self._asking.best()].owner.priority == FIRST:
+            return None
+        if self._busy + self.kept_for_modest(now) >= slots:
             return None
         while (holder := self._hoping.best_among(self._is_owed)) is not None:
             claim = self._claims[holder]
@@ -720,6 +726,12 @@ class Quota(Generic[H]):
     def credit(self, now: float) -> int:
         """Return how many new runs could sit in empty seats until calls end."""
         return self._turnover.credit(now, self._empty_seats())
+
+    def kept_for_modest(self, now: float) -> int:
+        """Return how many slots only modest teams' needed calls may have, since a batch's may end in waves."""
+        if self.teams.caps is None or self.teams.is_short_of_rate or self._turnover.is_steady(now, self._empty_seats()):
+            return 0
+        return (self.limit.slots or 0) // _SLOTS_FOR_ONE_KEPT
 
     def swamped(self) -> list[Owner]:
         """Return those who have sure guesses waiting for over half of the slots, if that is for want of slots."""
