@@ -222,7 +222,8 @@ class Gateway:
         cluster = self.cluster
         while True:
             await asyncio.sleep(0.1)
-            if most := min(200, -(-cluster.queued // len(cluster.gateways))):
+            has_heard = self.gate.quota.backlog.has_queue or cluster.queued < 10
+            if most := has_heard * min(200, -(-cluster.queued // len(cluster.gateways))):
                 for line, runs in self.admission.deal(cluster.lines(), most).items():
                     for _ in range(runs):
                         cluster.queues[line.team, line.program].popleft().start(self)

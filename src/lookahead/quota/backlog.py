@@ -29,6 +29,12 @@ class Backlog:
         self._expected = 0  # So many of the next runs to start have been in a long queue.
         self._turns: dict[str, int] = {}  # For each live run that has, the turn of its last guess.
 
+    def __contains__(self, run: str) -> bool:
+        return run in self._turns
+
+    def __len__(self) -> int:
+        return len(self._turns)
+
     def note_queue(self, queued: int, running: int, slots: int, gateways: int = 1) -> None:
         """Take in the counts of the whole cluster. The short end of a queue that was long is part of its batch."""
         is_long = queued >= max(_SHORTEST_QUEUE, slots / _SLOTS_PER_RUN) and queued + running > slots

@@ -468,8 +468,8 @@ class Quota(Generic[H]):
         claim = self._claims[holder := self._asking.best()]
         if self._is_displaced(claim) and self._busy + self._orphans.seats_to_leave(now) >= slots:
             return None
-        may_take_last = claim.owner.priority == FIRST or self.teams.is_modest(claim.owner.team)
-        if not may_take_last and self._busy + self.kept_for_modest(now) >= slots:
+        may_take_last = claim.run not in self.backlog or claim.owner.priority == FIRST
+        if not may_take_last and self._busy + self.kept_from_batch(now) >= slots:
             return None
         if lacking := self._rates.lacking(claim.weight):
             self.teams.note_short_of(lacking)
@@ -486,7 +486,7 @@ class Quota(Generic[H]):
             return None
         if self._asking and self._claims[self._asking.best()].owner.priority == FIRST:
             return None
-        if self._busy + self.kept_for_modest(now) >= slots:
+        if self._busy + self.kept_from_batch(now) >= slots:
             return None
         while (holder := self._hoping.best_among(self._is_owed)) is not None:
             claim = self._claims[holder]
@@ -727,9 +727,9 @@ class Quota(Generic[H]):
         """Return how many new runs could sit in empty seats until calls end."""
         return self._turnover.credit(now, self._empty_seats())
 
-    def kept_for_modest(self, now: float) -> int:
-        """Return how many slots only modest teams' needed calls may have, since a batch's may end in waves."""
-        if self.teams.caps is None or self.teams.is_short_of_rate or self._turnover.is_steady(now, self._empty_seats()):
+    def kept_from_batch(self, now: float) -> int:
+        """Return how many slots a batch leaves for other teams' needed calls, while its own end only in waves."""
+        if len(self.teams.weights) < 2 or not self.backlog or self._turnover.is_steady(now, self._empty_seats()):
             return 0
         return (self.limit.slots or 0) // _SLOTS_FOR_ONE_KEPT
 

@@ -185,7 +185,7 @@ class Share:
         self.needed_by_team: Counter[str] = Counter()  # The needed calls at all gateways.
         self.busy_in_all = 0
         self.has_queue = False  # Set this while the cluster has queued runs.
-        self.kept_for_modest = 0  # Set this as `Quota` says. It gives up none of so many free slots.
+        self.kept_from_batch = 0  # Set this as `Quota` says. It gives up none of so many free slots.
         self.caps: dict[str, int] | None = None  # As in `TeamUse`.
         self._crowded_until = -math.inf
         self._waits: list[float] = []  # Of the other gateways.
@@ -227,7 +227,7 @@ class Share:
                 size = min(size, max(self.target, total - sum(theirs)))
             self._goal = min(size, self.held)
             size = max(size, self._seats_to_keep([(other, live[other.boot]) for other in others if other.boot in live]))
-            size = max(size, want.busy + self.kept_for_modest if self.kept_for_modest else 0)
+            size = max(size, want.busy + self.kept_from_batch if self.kept_from_batch else 0)
         # If the pool has just been made smaller, the shares may still add up to more than it.
         left = self.pool.total - sum(other.held.get(self.name, 0) for other in others)
         self.size = max(0, min(size, self.held, left))
@@ -336,7 +336,7 @@ def plan_quota(
         want, share.teams, share.has_queue = want_of(share.pool, demand), teams, gate.quota.backlog.has_queue
         if share.pool.kind == "slots":
             want = want._replace(credit=gate.quota.credit(gate.now()))
-            share.kept_for_modest = gate.quota.kept_for_modest(gate.now())
+            share.kept_from_batch = gate.quota.kept_from_batch(gate.now())
         if teams:
             want = want._replace(teams=tuple(map(tuple, gate.quota.asks(share.pool.kind, gate.now()))))
         share.plan(want, others, now, failing)
