@@ -14,6 +14,7 @@ from lookahead.transport import stack
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
+    from typing import Any
 
     from lookahead.core.settings import Settings
     from lookahead.script.boundary.overdue import Overdue
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
     from lookahead.shadow.processes.fork import Scene
     from lookahead.transport import Handover
 
+_AGENT_STARTS_IN = 2.0
 _SUMMON_AGAIN = 0.02
 _LATE = 0.1  # The longest that news of quick tools waits for company.
 
@@ -53,6 +55,7 @@ class Liaison:
         self._journal, self._overdue, self._writes, self._heir = steps.journal, overdue, writes, heir
         self.summons = Summons(steps, link, lambda key, group: self.serve_snapshot(key, group))
         self.effects = effects  # How many calls of each side-effect tool have begun.
+        self.desks: dict[str, Callable[[Any], bytes | None]] = {}  # By kind of mark: what makes its early calls here.
         self.shadowed = False  # A snapshot has been taken.
         self.unread: set[int] = set()  # The steps of the reads in flight that have given the script no body yet.
         self._settled = 0  # How many writes the agent knows to have ended.
@@ -123,6 +126,10 @@ class Liaison:
             else:
                 return link.wait(ready, deadline, topic)
 
+    def await_agent(self) -> None:
+        """Give the agent time to ask for a snapshot, before a call during which none can be taken."""
+        self.link.wait(lambda: self.link.snapshot, monotonic() + _AGENT_STARTS_IN)
+
     def serve_snapshot(self, key: str | None, group: tuple[str, ...] = ()) -> None:
         """Fork a snapshot if the agent wants one. `key` is that of the call in which the script is waiting."""
         if self.link.snapshot and not self.must_not_fork():
@@ -137,6 +144,10 @@ class Liaison:
             with self.steps.quiet, raw.permit:  # The fence's tracer may still be with this thread.
                 from lookahead.shadow.processes import fork
 
+                if self.desks:
+                    from lookahead.shadow.errands import desk
+
+                    desk.open_beside_script(self.desks, self.steps.quiet)
                 fork.snapshot(address, self.scene(key)._replace(group=group))
 
     def scene(self, key: str | None) -> Scene:
