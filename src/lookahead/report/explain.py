@@ -10,6 +10,7 @@ from itertools import accumulate
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lookahead.core import fixed_models, misses
+from lookahead.core.identity import is_stored
 from lookahead.core.quotas import base_of, rated
 from lookahead.quota.limit import RATES
 from lookahead.report.summary import advice_on_models, blocked, length, plural, reached_at, used
@@ -275,7 +276,11 @@ def _held_by_gateway(
         return
     what = f"{there[0].tool}: {_waited(seconds, calls)} that the shadow had found"
     failed_early = {span.key for span in there if span.fate == "failed"}
-    if 2 * sum(span.fate == "needed" and bool(span.error) and span.key in failed_early for span in there) > calls:
+    if settings and base_of(quota or "") in settings.cancellable and all(is_stored(span.key) for span in there):
+        why = "a cancellable quota starts no guess whose answer is stored, which a hang-up would leave there"
+        remedy = "If nothing refers to the stored answers, send store=False. Or leave out --cancellable."
+        yield Finding("limit", miss.line, seconds, f"{what}; {why}", remedy)
+    elif 2 * sum(span.fate == "needed" and bool(span.error) and span.key in failed_early for span in there) > calls:
         why = "they failed early too, and the script is given an error only by a try at its own time"
         yield Finding("server", miss.line, seconds, f"{what}; {why}")
     elif any(span.budget_wait >= _LEAST_QUEUED_SECONDS for span in there):
