@@ -74,13 +74,14 @@ class Proposals:
             self.wastes[quota] = Waste(self._max_waste, known.tokens, known.calls.get(quota or "", 0))
         return self.wastes[quota]
 
-    def ended(self, is_well: bool) -> None:
+    def ended(self, is_well: bool, gain: float = 0.0) -> None:
         """Keep what the run has consumed, so that the next run of the same code may start as wide."""
         if not self._program:
             return
         tokens = max((waste.used.tokens for waste in self.wastes.values()), default=0)
         calls = {quota or "": waste.calls_reached for quota, waste in self.wastes.items()}
-        self._history.teach(self._program, Lesson(True, tokens, calls) if is_well else Lesson(has_ended=True))
+        lesson = Lesson(True, tokens, calls, gain=gain) if is_well else Lesson(has_ended=True)
+        self._history.teach(self._program, lesson)
 
     def __contains__(self, call: _Guess) -> bool:
         window = self._windows[call.call.quota]

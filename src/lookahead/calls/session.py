@@ -425,7 +425,7 @@ class Session(Context[Flight]):
         self._finish(Ending(PARKED, park, {}))
 
     def _on_exit(self, exit: Exit) -> None:
-        self.proposals.ended(is_well=not exit.code)
+        self.proposals.ended(is_well=not exit.code, gain=self.credit)
         wastes = self.proposals.wastes.items()
         limited = {
             "waste_limited": tuple(quota for quota, waste in wastes if waste.was_reached),

@@ -56,6 +56,7 @@ class Lesson(NamedTuple):
     safe: tuple[int, ...] = ()
     unsafe: tuple[int, ...] = ()
     was_chain: bool | None = None  # None if it cannot tell.
+    gain: float | None = None  # With an end that went well, the seconds by which guesses had put it ahead.
 
 
 def merged(known: Known, lesson: Lesson) -> Known:

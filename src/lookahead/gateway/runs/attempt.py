@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
@@ -110,7 +111,7 @@ class Attempt:
         line.on(Doing, witness.hear)
         line.on(Resting, lambda _: witness.hear_rest())
         line.on(Usage, self._learn)
-        line.on(Lesson, partial(hub.history.teach, job.program))
+        line.on(Lesson, self._take_lesson)
         line.on(Quit, lambda quit: self.stop(_CUTS[quit.why]))
         line.answer(AwaitOutcome, lambda asked: outcomes.wait(run, asked.key, asked.epoch))
         line.answer(Trace, lambda trace: outcomes.salvage.trace(run, trace))
@@ -236,6 +237,11 @@ class Attempt:
     def _fail(self, error: BaseException) -> None:
         log.error("attempt %s at run %r failed", self._claim.epoch, self._claim.run, exc_info=error)
         self.stop(Cut(f"its gateway failed with {type(error).__name__}: see its log", 2))
+
+    def _take_lesson(self, lesson: Lesson) -> None:
+        self._hub.history.teach(self._claim.job.program, lesson)
+        if lesson.gain is not None and math.isfinite(lesson.gain):
+            self.witness.program.note_gain(lesson.gain)
 
     def _learn(self, usage: Usage) -> None:
         self.witness.program.learn(usage)

@@ -363,8 +363,6 @@ class Host:
             if (ending := scribe.ended.result()) and not ending.park:
                 witness.program.has_finished |= ending.code == 0
                 self.counters["runs_errored" if ending.code else "runs_succeeded"] += 1
-                if not ending.code:
-                    witness.program.note_gain(session.credit)
                 if self.on_exit:
                     self._spawn(self.on_exit(run))
             return False
