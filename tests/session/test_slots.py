@@ -208,15 +208,18 @@ def test_a_dead_runners_slot_is_free_at_once_only_if_its_server_stops(is_cancell
     assert play(scenario, Provider(latency=(20, 20)), Limit(4, cancellable=is_cancellable)) == held
 
 
-def test_a_grant_that_a_paused_runner_reads_after_its_link_was_closed_sends_nothing():
+@pytest.mark.parametrize(("pause", "hears_of_it"), [(5, True), (60, True), (60, False)])
+def test_a_grant_that_a_paused_runner_reads_after_its_link_was_closed_sends_nothing(pause, hears_of_it):
     async def scenario(fleet):
         script = fleet.script("run")
         script.connection.down.is_held = True
         need(script, "key")
-        await asyncio.sleep(60)
+        await asyncio.sleep(pause)
+        script.connection.up.is_cut = True
         script.connection.hold(False)
         await asyncio.sleep(0.01)
-        script.connection.cut()
+        if hears_of_it:
+            script.connection.cut()
         await asyncio.sleep(10)
 
     play(scenario, provider := Provider(), Limit(1))

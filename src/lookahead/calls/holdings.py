@@ -6,6 +6,7 @@ import asyncio
 import itertools
 
 from lookahead.core import orders
+from lookahead.core.nodes import LOST_SECONDS
 from lookahead.core.orders import Counted
 
 _GAP_SECONDS = 3.0  # A gateway says something every two seconds.
@@ -18,21 +19,27 @@ class Link:
         self.name, self.is_open = name, True
         self.held: dict[int, tuple[str, str]] = {}  # The run and the quota of each try, by its number.
         self._now = asyncio.get_running_loop().time
-        self._heard_at, self._back_at = self._now(), float("-inf")
+        self._heard_at = self._now()
+        self._back_at, self._gap = float("-inf"), 0.0  # When the last gap in its gateway's words ended, and its length.
 
     def note_word(self) -> None:
         """Call for each message from its gateway."""
         now = self._now()
         if now - self._heard_at > _GAP_SECONDS:
-            self._back_at = now
+            self._back_at, self._gap = now, now - self._heard_at
         self._heard_at = now
 
     def was_away(self, seconds: float) -> bool:
-        """Tell whether its gateway has been silent within the last so many seconds. The runner may have been away."""
-        if not self.name:
-            return False
+        """Tell whether its gateway has been silent within the last so many seconds. The runner may have been paused."""
+        return self._silence(seconds) > _GAP_SECONDS
+
+    def may_be_lost(self, seconds: float) -> bool:
+        """Tell whether its gateway may have given the runner up within the last so many seconds."""
+        return not self.is_open or self._silence(seconds) > LOST_SECONDS
+
+    def _silence(self, seconds: float) -> float:
         now = self._now()
-        return not self.is_open or self._back_at >= now - seconds or now - self._heard_at > _GAP_SECONDS
+        return max(now - self._heard_at, self._gap * (self._back_at >= now - seconds)) if self.name else 0.0
 
     def give_back(self, number: int, rest: float) -> None:
         """Note a try's end. Its server may work on for `rest` seconds, and its gateway may never hear of that."""

@@ -77,11 +77,16 @@ class Ticket:
     @property
     def is_void(self) -> bool:
         """Whether its slot may be another's by now, if its request has not left yet."""
-        return self._link is not None and not self._link.is_open
+        return self._link is not None and self._link.may_be_lost(self._since_grant)
+
+    @property
+    def _since_grant(self) -> float:
+        """The seconds since just before its `Grant` was read."""
+        return self._slots.clock.monotonic() - self._granted_at + _CATCH_UP_SECONDS
 
     async def catch_up(self) -> None:
         """A runner that was paused reads its `Grant` before it reads that the gateway has hung up. Wait for that."""
-        if self._link and self._link.was_away(self._slots.clock.monotonic() - self._granted_at + _CATCH_UP_SECONDS):
+        if self._link and self._link.was_away(self._since_grant):
             await asyncio.sleep(_CATCH_UP_SECONDS)
 
     def end(self, end: End) -> None:

@@ -15,7 +15,7 @@ from lookahead.core.messages import Loose, Part
 from lookahead.core.wire import record
 
 BEAT_SECONDS = 0.5
-SILENT_SECONDS = 2.0  # A runner not heard for this long loses its guesses, and gets no new runs.
+SILENT_SECONDS = 2.0  # A runner not heard for this long gets no slots for guesses, and no new runs.
 # After a silence between these two, with no `Behind` either, the gateway hangs up, and the runs start elsewhere.
 # It does so after `SILENT_SECONDS` already if the runner is absent, as `core.presence` means it.
 SOONEST_LOST_SECONDS, LOST_SECONDS = 3.0, 8.0
