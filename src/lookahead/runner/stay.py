@@ -317,6 +317,7 @@ class Stay:
                 self._held = []
             if self._held is not None:
                 await self.session.flushed()
-                if not any(flight.admitted for flight in self._needed_flights()) and self.session.recorder.is_flushed:
+                is_sending = any(flight.admitted and flight.by_node for flight in self._needed_flights())
+                if not is_sending and self.session.recorder.is_flushed:
                     return self._quit(Why.HANDED_OVER)
             await asyncio.sleep(_LOOK_SECONDS)
