@@ -61,8 +61,7 @@ class Machine:
         self.is_needed = self.is_effect = self.is_detached = False
         self.parts: list[Part] = []  # Until all are saved and the agent has them.
         self._shown = self._written = self._saved = 0  # Counts of those.
-        self._deferred_bytes = 0  # Of the parts that the script may read, and that are not written yet.
-        self._is_deferring = False
+        self._is_deferring = False  # The script may read parts that are not written yet.
         self._given_unsaved = 0  # The agent has been told that the script may read so many, before they were saved.
         self._is_listening = True  # The agent wants its parts: not if the script made them, or has gone.
         self._was_undelivered = False
@@ -231,7 +230,6 @@ class Machine:
             self._done_at = self._now
             yield Do.COMPLETE
         yield from self._show()
-        self._deferred_bytes += sum(len(part.data) for part in event.parts)
         if event.is_in_doubt or self.is_provisional:
             if self.is_needed:
                 yield Do.VET
@@ -244,7 +242,7 @@ class Machine:
 
     def _can_defer(self) -> bool:
         is_read = self.state is State.FETCHING and self._is_listening and not self.is_effect
-        return is_read and self._deferred_bytes < _MOST_DEFERRED_BYTES
+        return is_read and sum(len(part.data) for part in self.parts[self._written :]) < _MOST_DEFERRED_BYTES
 
     def _broken(self, event: Broken) -> Commands:
         yield StopTry("needed")
@@ -264,7 +262,7 @@ class Machine:
 
     def _write(self, is_awaited: bool) -> Commands:
         parts, self._written = self.parts[self._written :], len(self.parts)
-        self._is_deferring, self._deferred_bytes = False, 0
+        self._is_deferring = False
         if parts:
             yield Write(parts, is_awaited)
 
