@@ -48,5 +48,7 @@ The times in order are the calls' times added to a run with an instant model.
 | gRPC: 14.7 s, with 16 wasted calls | The channel's socket counted as a send by unknown C code, and lanes took the search for a side effect. With both mended it took 3.1 s. |
 | gRPC: 3.1 s | The snapshot was taken in the search, before the library's loop had begun, so that loop ran natively. |
 | A pass stopped at the first marked command | It had to import the runtime's module for it, and met the write of its bytecode. |
+| 300 marked runs of `echo` took 9.5 s, for 2.0 s unmarked | An early command costs about 30 ms of CPU. A mark whose calls are quicker than that now gets four early ones for each other call: 2.2 s. |
+| Ten MCP searches of 1 s, each with a model call, took 18 s | The server's start counted as a job, so each 20 ms of work voided the reads behind it. It answers `initialize` once it is ready, so its start is now a plain write: 7 s. |
 
 Not built: MCP over HTTP, `grpc.aio`, asyncio's subprocesses, and taking over a file that an early command has written.

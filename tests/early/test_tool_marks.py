@@ -4,6 +4,7 @@ import os
 import signal
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -13,6 +14,10 @@ from support.waiting import wait_until
 
 from lookahead.client import Client
 from lookahead.core.errors import UsageError
+from lookahead.core.messages import Call
+from lookahead.shadow.errands import foresight
+from lookahead.shadow.processes.protocol import Facts
+from lookahead.shadow.state import S
 from lookahead.transport.routes import Routes
 
 # It prints a document, and its session. An early run is not in the script's.
@@ -178,6 +183,16 @@ except subprocess.CalledProcessError as error:
     assert (ahead.stdout, ahead.stderr) == (plain.stdout, "oops\n")
 
 
+@pytest.mark.quick
+@pytest.mark.parametrize(("is_quick", "prompts", "is_worth"), [(False, 0, True), (True, 0, False), (True, 2, True)])
+def test_quick_commands_start_early_only_for_the_calls_among_them(monkeypatch, is_quick, prompts, is_worth):
+    call, facts = Call("command cat *", None, ""), Facts.none()
+    facts.values["quick command cat *#0"] = b"yes" if is_quick else None
+    for name, value in {"facts": facts, "trace": [SimpleNamespace(call=call)] * 8, "blocked": prompts}.items():
+        monkeypatch.setattr(S, name, value, raising=False)
+    assert foresight._is_worth_starting(call) == is_worth
+
+
 def client(body, options=""):
     return CLIENT.format(body=textwrap.indent(textwrap.dedent(body), " " * 8), options=options)
 
@@ -191,7 +206,7 @@ def test_an_mcp_tool_starts_early_and_the_script_takes_its_result(provider, opti
             ask(found := await call("look_whose", term))
             print(found)
     """
-    assert printed(provider, client(body, options), ["mcp look*"], "c True")[-1] == "c True"
+    assert printed(provider, client(body, options), ["mcp look*"], "c True") == ["b True", "c True"]
 
 
 def test_an_mcp_tool_sees_what_other_tools_and_the_script_have_written(provider):

@@ -26,8 +26,8 @@ class Helper:
         An `account` of what it has been asked to do takes the place of the kernel's.
         """
         self.pids, self._account = pids, account
-        self._is_busy, self.has_ended = True, False
-        self._state: State = None
+        self._is_busy, self.has_ended = not account, False
+        self._state: State = account() if account else None
         self._patience, self._rests, self._is_new = int(not (awaits_input or account)), 0, True
 
     def is_busy(self) -> bool:

@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import pickle
 from time import monotonic
 from typing import TYPE_CHECKING, Any
 
-from lookahead.core.messages import Began, Call
+from lookahead.core.messages import Began, Call, Wrote
 from lookahead.process import forks, origin
 from lookahead.process.threads import get_ident
 from lookahead.script.calls.slot import Slot
-from lookahead.script.calls.tools import QUICK, Habits
-from lookahead.shadow.errands.orders import LARGEST
+from lookahead.script.calls.tools import Habits
+from lookahead.shadow.errands.orders import LARGEST, QUICK
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from lookahead.script.replay.steps import Steps
     from lookahead.shadow.errands.orders import Errand
 
+_QUICK_SECONDS = 0.03  # About the CPU that it takes to make an errand early.
 _habits: dict[str, Habits] = {}  # By mark.
 
 
@@ -56,7 +58,7 @@ class Claim:
         if not liaison.settings.sequential:
             is_main = get_ident() == liaison.steps.main_thread
             awaits = is_main and not (liaison.shadowed or habits.awaited)  # The call itself leaves no time to fork.
-            liaison.tell(Began(self._call, False, key, awaits))
+            liaison.tell(Began(self._call, False, key, awaits), late=habits.quick and not awaits)
             link.poll()
             if awaits:
                 habits.awaited = True
@@ -79,11 +81,16 @@ class Claim:
     def end(self, outcome: bytes | None) -> None:
         """Free the slot, and tell the shadow of the script's own outcome, if it has one."""
         if self._began:
-            self._habits.quick = monotonic() - self._began < QUICK
+            self._note_speed(monotonic() - self._began < _QUICK_SECONDS)
             if outcome and len(outcome) <= LARGEST and (self._slot.key or self._parts.liaison.shadowed):
-                self._slot.hand_in(self._key, outcome, quick=False)
+                self._slot.hand_in(self._key, outcome, self._habits.quick)
         self._slot.release()
         self._parts.waits.left_call()
+
+    def _note_speed(self, is_quick: bool) -> None:
+        if is_quick != self._habits.quick:
+            self._habits.quick = is_quick
+            self._parts.liaison.wrote(Wrote(0, QUICK + self._call.tool, 0, pickle.dumps(True) if is_quick else None))
 
     def _ask(self, key: str) -> Iterator[Any]:
         self._slot.ask(key)

@@ -13,13 +13,14 @@ from lookahead.core import marks
 from lookahead.core.messages import Call
 from lookahead.core.tool_marks import COMMAND, REHEARSE, ToolMarks
 from lookahead.shadow.errands import desk
-from lookahead.shadow.errands.orders import Errand, Ran, Run
+from lookahead.shadow.errands.orders import QUICK, Errand, Ran, Run
 from lookahead.shadow.lanes.runtime import LaneRuntime
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.state import MADE_UP, S
 from lookahead.shadow.tools import ShadowRuntime, unmarked_effect
 from lookahead.shadow.values import NEVER, Blocked
 
+_QUICK_FOR_EACH_CALL = 4
 _LISTENER = 3
 _SERVE = (
     "import sys; sys.path += sys.argv[2:]; from lookahead.shadow.errands import command_desk; "
@@ -51,12 +52,23 @@ def outcome_of(errand: Errand) -> bytes:
         raise Blocked(waits)  # A retry loop has swallowed the stop.
     if MADE_UP.encode() in (packed := errand.pack()) or S.stand_ins is not None:  # A trial's values are made up too.
         raise Blocked(NEVER)
-    reached = reach(errand.asked, Call(errand.mark.name, errand.mark.quota, S.line()), errand.reads, closed=packed)
+    call = Call(errand.mark.name, errand.mark.quota, S.line())
+    if not (is_worth := _is_worth_starting(call)):  # It gets no recipe, and a later pass has to look at it again.
+        S.unrepeatable, S.oldest_change, S.callbacks = S.unrepeatable + 1, -1, S.callbacks + 1
+    reached = reach(errand.asked, call, errand.reads, closed=packed if is_worth else None)
     if S.exchanges is not None:
         S.exchanges.append(reached)
     if reached.key is None:
         raise Blocked(reached.deps)
     return S.facts.results[reached.key][0].data
+
+
+def _is_worth_starting(call: Call) -> bool:
+    """To start an errand early costs more than a quick one takes. That pays only if it leads to other calls."""
+    if not S.facts.values.get(f"{QUICK}{call.tool}#0"):
+        return True
+    alike = sum(reached.call.tool == call.tool for reached in S.trace)
+    return alike < _QUICK_FOR_EACH_CALL * (len(S.trace) - alike + S.blocked) + _QUICK_FOR_EACH_CALL
 
 
 def side_effect(what: str) -> NoReturn:

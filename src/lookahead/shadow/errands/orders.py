@@ -13,6 +13,8 @@ from lookahead.core.tool_marks import COMMAND, ToolMark, ToolMarks
 
 PREFIX = b"errand"
 """The start of a packed errand, which tells it from the packed call of a function."""
+QUICK = "quick "
+"""Before a mark's name: the script says so to its shadow, with a value, while its own such calls are quick."""
 PIPE, STDOUT, DEVNULL = -1, -2, -3  # As in `subprocess`.
 LARGEST = 16 << 20
 """The bytes of an outcome that may pass between the script and its shadow."""
