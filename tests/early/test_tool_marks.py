@@ -200,7 +200,7 @@ def client(body, options=""):
 @pytest.mark.parametrize("options", ["", "mode='legacy'"])
 def test_an_mcp_tool_starts_early_and_the_script_takes_its_result(provider, options):
     body = """
-        await client.list_tools()
+        await call("look_whose", "a")  # The first lookup after the wait for the server is always the script's own.
         ask("first")
         for term in "bc":
             ask(found := await call("look_whose", term))
