@@ -6,6 +6,7 @@ import pytest
 
 from lookahead.agent.causes import Causes, View
 from lookahead.core import misses
+from lookahead.core.identity import PROOF
 from lookahead.core.messages import Call
 from lookahead.core.settings import Settings
 from lookahead.report.explain import findings
@@ -48,6 +49,7 @@ def recorded(found, absence=None, guessed_at=None, ahead=0.0):
         (report(cut_short=True, is_whole=False), misses.WINDOW),
         (report("save#0", UNNAMED, names=("", "save#0"), wakes=(b"\x02",)), misses.EFFECT),
         (report(OTHER, **AWAITED), misses.UNLIKELY),
+        (report(LATE, names=("", f"{PROOF}#0"), wakes=(b"\x02",)), misses.UNPROVED),
         (report(LATE, wanted={LATE: (CALL, 0.2)}), misses.UNLIKELY),
         (report(LATE, wanted={LATE: (CALL, 1.0)}, pauses={1: (5.0, False)}), misses.PACED),
         (report(OTHER, wanted={OTHER: (CALL, 1.0)}), misses.MISMATCH),

@@ -54,6 +54,7 @@ _KINDS = {
     **dict.fromkeys((misses.VARIES, misses.LANES_WRONG, misses.NOT_FOR_LANES, misses.LANES_BEHIND), "stop"),
     **dict.fromkeys((misses.UNKNOWN, misses.UNFORESEEN), "unrecorded"),
     **dict.fromkeys((misses.PACED, misses.WRITE, misses.SERVER, misses.FILES, misses.SIDE_BY_SIDE), "order"),
+    misses.UNPROVED: "order",
     **dict.fromkeys((misses.UNKNOWABLE, misses.LIBRARY, misses.MISMATCH), "stop"),
     **dict.fromkeys((misses.WINDOW, misses.LANES, misses.NO_ROOM, misses.HELD, misses.NARROW, misses.QUICK), "limit"),
 }
