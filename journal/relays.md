@@ -27,6 +27,8 @@ A relay sends, keeps the answer until it is saved, and decides nothing. `core/re
   a crash after the second try would have sent the side effect again. A live script is now only told.
 - The relay in a gateway first existed only if the file listed none. But whoever starts nodes by name, as the released
   deployment guide does, would have had a cluster whose side effects wait for ever. It is now always there, as a spare.
+- A resumed script first got a relay's stream only once that was whole. A test whose server waits for each word to be read
+  then hung, as would a feed, or a tool server that asks its client a question. Each part is now passed on as it comes.
 - The ledger of stored guesses took a raised epoch for proof that an answer was abandoned. A session now outlives its
   gateway, so that would have deleted an answer which the script then used.
 

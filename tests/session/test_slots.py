@@ -97,6 +97,9 @@ class Relay:
             self.tries[name].cancel()
             await self.ended(relay, name)
 
+    def hears(self, relay):
+        return False
+
     async def ended(self, relay, name):
         await asyncio.wait([self.tries[name]])
 

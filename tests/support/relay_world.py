@@ -16,6 +16,7 @@ from lookahead.calls.outlets import Undelivered
 from lookahead.core import config, wire
 from lookahead.core.membership import Identity, ticket_for
 from lookahead.core.messages import Head, Part, Request
+from lookahead.core.nodes import AwaitStream
 from lookahead.core.relaying import GO, Direction, RelayBeat, RelayHello, RelayRoll, Throb, Trace
 from lookahead.gateway.members.relays import Relays
 from lookahead.gateway.runs.outcomes import Outcomes
@@ -225,9 +226,13 @@ class Script:
 
     async def _stream(self, key, record):
         if key in record.parts:
-            if not (parts := await self.line.ask(("stream", key, self.born))):
-                raise Parked
-            return await self.save(*(part_row(part, False) for part in parts))
+            count = len(record.parts[key])
+            while parts := await self.line.ask(AwaitStream(key, count, count + 1)):
+                await self.save(*(part_row(part, False) for part in parts))
+                if parts[-1].last:
+                    return None
+                count += len(parts)
+            raise Parked
         while True:
             try:
                 async for part in self.outlets.passage(key, REQUEST, must_outlive=True).send(REQUEST):
@@ -293,11 +298,11 @@ class Gateway:
         store = self.world.store
         if type(question) is Trace:
             return await self.outcomes.salvage.trace(RUN, question)
+        if type(question) is AwaitStream:
+            return await self.outcomes.salvage.sequel(RUN, question)
         verb, first, second = question
         if verb == "wait":
             return await self.outcomes.wait(RUN, first, second)
-        if verb == "stream":
-            return await self.outcomes.await_stream(RUN, second, first)
         await asyncio.sleep(0.005)
         if first == store.born and verb == "end":
             store.state = second

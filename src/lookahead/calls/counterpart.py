@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import asyncio
+
 from lookahead.calls.claims import Claims
 from lookahead.calls.debt_line import DebtClerk
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line
 from lookahead.calls.saving import Scribe
+from lookahead.core.nodes import AwaitStream
 from lookahead.quota.fairness import Owner
 
 
@@ -17,6 +20,7 @@ class Counterpart:
         self.detached = False
         self.claims = Claims(hub, line, run, owner)
         DebtClerk(hub, line, run)
+        line.answer(AwaitStream, lambda _: asyncio.sleep(0, ()))  # A gateway, which has relays to ask, replaces this.
 
     def detach(self) -> None:
         """The script has ended, or has left for another gateway."""

@@ -22,6 +22,7 @@ class Relays(Protocol):
     """What a gateway can ask of a relay about a try, by their names. One that is silent may never answer."""
 
     async def hang_up(self, relay: str, name: str) -> None: ...
+    def hears(self, relay: str) -> bool: ...
     async def ended(self, relay: str, name: str) -> None: ...
 
 
@@ -126,7 +127,7 @@ class Couriers:
         """End each claim of a lost link once its runner or its relay says that it is over, or once it must be."""
         longest = {claim: max(claim.longest_seconds, 1.5 * claim.age) for claim in self._claims.get(link, ())}
         relayed = [claim for claim in longest if claim.relay and self.relays]
-        watches = [asyncio.create_task(self._await_relay(claim)) for claim in relayed]
+        watches = [asyncio.create_task(self._await_relay(claim, longest[claim])) for claim in relayed]
         try:
             while claims := self._claims.get(link):
                 counted, _ = self.recount(link) or (None, 0.0)
@@ -135,6 +136,7 @@ class Couriers:
                     is_flying = counted is not None and claim.number in counted.flying
                     has_ended = claim.ends_with_runner if has_died else counted is not None and not is_flying
                     is_vouched_for = is_flying and orders.disk_of(link) in self._by_disk
+                    is_vouched_for |= self.relays is not None and self.relays.hears(claim.relay)
                     if has_ended or not claim.has_slot or (claim.age > longest[claim] and not is_vouched_for):
                         claim.write_off()
                 await asyncio.sleep(_LOOK_SECONDS)
@@ -143,7 +145,12 @@ class Couriers:
                 watch.cancel()
         self.forget(link)
 
-    async def _await_relay(self, claim: Carried) -> None:
+    async def _await_relay(self, claim: Carried, longest: float) -> None:
+        """A guess keeps its slot no longer if a relay has sent it than if its runner had."""
         assert self.relays
-        await self.relays.ended(claim.relay, claim.name)
+        try:
+            async with asyncio.timeout(longest - claim.age):
+                await self.relays.ended(claim.relay, claim.name)
+        except TimeoutError:
+            await self.relays.hang_up(claim.relay, claim.name)
         claim.write_off()

@@ -23,6 +23,7 @@ from lookahead.calls.occurrence import Company, Occurrence
 from lookahead.calls.proposals import Proposals
 from lookahead.calls.recorder import Recorder
 from lookahead.calls.saving import InTouch
+from lookahead.calls.sequels import Sequels
 from lookahead.calls.spacing import Spacing
 from lookahead.calls.states import End, On, ParkAt, State
 from lookahead.calls.waste import Cost
@@ -127,7 +128,7 @@ class Session(Context[Flight]):
         self.has_concluded = False  # The script has exited or parked.
         self.has_finished = False  # It has run to its end.
         self.await_alone: Callable[[], Awaitable[bool]] | None = None  # Whether the run's earlier scripts have ended.
-        self.await_stream: Callable[[str], Awaitable[list[Part]]] | None = None  # As an earlier gateway has read it.
+        self._sequels = Sequels(self.line, self.recorder, self.send)
         self._orphan, self.asks_first = orphan, orphan is not None
         self.delays = Delays(self._calls)
         self._company = Company(self.delays, Spacing(), Clearance(), self._end_call)
@@ -198,6 +199,7 @@ class Session(Context[Flight]):
             flight.hang_up()
         for task in (*self._lookups, *self._calming.values()):
             task.cancel()
+        self._sequels.close()
         self._record = Record()
         self.recorder.save_spans()
         self.hub.watch(asyncio.create_task(self._linger()))
@@ -365,6 +367,11 @@ class Session(Context[Flight]):
         """Ask the store again about a side effect that an earlier attempt left open, or a key that is asked twice."""
         key, may_land = need.key, None
         if self._orphan and key not in self._spent:
+            start, park = self._record.parts.get(key, ()), _park_on(need, _UNKNOWN)
+            is_earlier = self._record.intents[key] != self.epoch
+            if is_earlier and await self._sequels.begin(key, start, True, lambda _: self._park(park)):
+                self._spent.add(key)
+                return
             may_land = await self._orphan(key, self._record.intents[key])
         if need.may_repeat and not (may_land or _sendable(need.request)):
             may_land = not await self._is_alone()
@@ -407,15 +414,16 @@ class Session(Context[Flight]):
             self.recorder.forget(need.key, lambda: self._start(need))
 
     async def _finish_stream(self, key: str, start: list[Part], failure: Failure) -> None:
-        """A gateway that was only paused or cut off may have the rest after all."""
-        parts = [part._replace(key=key) for part in await self.await_stream(key)] if self.await_stream else []
-        if parts[: len(start)] == start:
-            self.recorder.parts(parts[len(start) :], False, None)
-        else:
-            parts = [*start, Part(key, len(start), b"", True, None, failure)]
-        for part in parts:
-            self.send(Arrived(part))
-        self.recorder.after(lambda: self.send(Kept(key, parts[-1].number)))
+        """A relay may have the rest after all."""
+
+        def cut(number: int) -> None:
+            self.send(Arrived(Part(key, number, b"", True, None, failure)))
+            self.recorder.after(lambda: self.send(Kept(key, number)))
+
+        if not await self._sequels.begin(key, start, False, cut):
+            for part in start:
+                self.send(Arrived(part))
+            cut(len(start))
 
     def _park(self, park: Park) -> None:
         self.send(park)
@@ -480,6 +488,7 @@ class Session(Context[Flight]):
         if calming := self._calming.get(leave.key):
             calming.cancel()
         self._behind_cut.pop(leave.key, None)
+        self._sequels.leave(leave.key)
         call = self._calls.get(leave.key)
         if leave.error and call and call.flight:
             call.flight.error = leave.error

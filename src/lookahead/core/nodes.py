@@ -170,6 +170,17 @@ class AwaitAlone(NamedTuple):
 
 @record
 class AwaitStream(NamedTuple):
+    """Its answer is the parts from `first` on that a relay has read for an earlier script, or none if it never will."""
+
+    key: str
+    first: int = 0
+    least: int = 1  # It waits until so many have come in all, or the last.
+
+
+@record
+class DropStream(NamedTuple):
+    """No question. The script has hung up on such a call."""
+
     key: str
 
 

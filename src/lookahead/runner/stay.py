@@ -20,12 +20,11 @@ from lookahead.calls.safe_places import KnownPlaces
 from lookahead.calls.session import Session
 from lookahead.calls.states import On
 from lookahead.core.handover import FINISH_SECONDS, LAST_SECONDS, Adopt, Rejoined
-from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Need, Output, Park, Part, Pull, Trail
+from lookahead.core.messages import ALONE, CALM, Arrived, Exit, Leave, Need, Output, Park, Pull, Trail
 from lookahead.core.nodes import (
     Assign,
     AwaitAlone,
     AwaitOutcome,
-    AwaitStream,
     Depart,
     Doing,
     Quit,
@@ -74,7 +73,6 @@ class Stay:
         self._leaving_since: float | None = None
         self._may_guess = True
         session.await_alone = lambda: line.ask(AwaitAlone())
-        session.await_stream = self._await_stream
         session.on_stream_cut = self._quit_in_stream
         session.recorder.before_sending = self._report
         session.resume_from(record)
@@ -174,9 +172,6 @@ class Stay:
 
     async def _await_outcome(self, key: str, epoch: int) -> bool:
         return bool(await self._line.ask(AwaitOutcome(key, epoch)))
-
-    async def _await_stream(self, key: str) -> list[Part]:
-        return list(await self._line.ask(AwaitStream(key)))
 
     async def _show_flights(self, _: ShowFlights) -> tuple[Any, ...]:
         now, session = time.time(), self.session

@@ -135,6 +135,9 @@ class Relays:
             return relay.silence
         return self._loop.time() - self._note_heard(carrier.boot, self._heard_at.get(carrier.boot, self._loop.time()))
 
+    def hears(self, relay: str) -> bool:
+        return relay in self.by_name and not self.by_name[relay].is_silent
+
     async def hang_up(self, relay: str, name: str) -> None:
         """Have a relay hang up on the guess with this name, and return once it has no such try, or is dead."""
         await self._await_end(relay, AwaitEnd(0, name, True))

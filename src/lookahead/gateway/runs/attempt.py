@@ -31,6 +31,7 @@ from lookahead.core.nodes import (
     Cleared,
     Depart,
     Doing,
+    DropStream,
     Envelope,
     Quit,
     Ration,
@@ -116,7 +117,8 @@ class Attempt:
         line.answer(AwaitOutcome, lambda asked: outcomes.wait(run, asked.key, asked.epoch))
         line.answer(Trace, lambda trace: outcomes.salvage.trace(run, trace))
         line.answer(AwaitAlone, self._await_alone)
-        line.answer(AwaitStream, self._await_stream)
+        line.answer(AwaitStream, lambda asked: outcomes.salvage.sequel(run, asked))
+        line.on(DropStream, lambda drop: outcomes.salvage.drop(run, drop.key))
 
     def on_try_out(self, try_out: Callable[[], Awaitable[bool | None]]) -> None:
         """Say how to find out whether the run could be resumed on another runner."""
@@ -253,9 +255,6 @@ class Attempt:
     async def _await_alone(self, _: AwaitAlone) -> bool:
         await self.scribe.flushed()  # Until its place is saved, the script before this one would pass for the latest.
         return await self._outcomes.await_alone(self._claim.run)
-
-    async def _await_stream(self, asked: AwaitStream) -> tuple[Any, ...]:
-        return tuple(await self._outcomes.await_stream(self._claim.run, self._claim.epoch, asked.key))
 
     def mute(self, silent: bool) -> None:
         self.claims.mute(silent)

@@ -14,13 +14,12 @@ from lookahead.core import relaying
 from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
-from lookahead.core.messages import Part
 from lookahead.core.nodes import Outcome, OutcomeKept, receipt_for
 from lookahead.core.parking import LOST_RECORD
 from lookahead.gateway.members.actors import Actors
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.relays import Relays
-from lookahead.gateway.runs.salvage import PATIENCE_SECONDS, Salvage
+from lookahead.gateway.runs.salvage import HOPEFUL, PATIENCE_SECONDS, Salvage
 from lookahead.store.base import UNFENCED, Batch, Kind, Row, Run
 from lookahead.store.debts import StoreDebts
 from lookahead.store.postgres import PostgresStore
@@ -32,7 +31,6 @@ log = logging.getLogger(__name__)
 _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
-_HOPEFUL = relaying.AT_WORK, relaying.SILENT
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
 
 
@@ -91,20 +89,11 @@ class Outcomes:
                 return False
             if hopeless >= _NEWS_SECONDS:
                 return state in (relaying.SILENT, relaying.GIVEN_UP)
-            is_at_work = state in _HOPEFUL or any(run in runner.finishing for runner in self._fleet.runners)
+            is_at_work = state in HOPEFUL or any(run in runner.finishing for runner in self._fleet.runners)
             hope = is_at_work or (waited < PATIENCE_SECONDS and self._runner_is_silent(place))
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
             waited += _POLL_SECONDS
             await asyncio.sleep(_POLL_SECONDS)
-
-    async def await_stream(self, run: str, epoch: int, key: str) -> list[Part]:
-        """Return a stream that a relay has read to its end for an earlier script, or nothing once none will."""
-        while (found := await self.salvage.stream(run, key)).state in _HOPEFUL:
-            await asyncio.sleep(_POLL_SECONDS)
-        if found.state == relaying.WHOLE and not found.parts[-1].failure:
-            return list(found.parts)
-        rows = await self._store.rows(run, [Kind.LEFT], key)  # A relay forgets one only once these are saved.
-        return Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key) or []
 
     async def _save_rows(self, run: str, born: int, rows: list[Row]) -> None:
         draft, saved = self._saver.draft(run, -born), asyncio.Event()

@@ -15,6 +15,7 @@ from lookahead.calls.stored_answers import debt_name, id_in
 from lookahead.calls.verdicts import is_turned_away
 from lookahead.core import relaying
 from lookahead.core.messages import Part
+from lookahead.core.nodes import AwaitStream
 from lookahead.core.relaying import Carrier, Collected, LooseCall, Trace, Traced
 from lookahead.core.wire import fit
 from lookahead.gateway.members.relays import Relay, Relays
@@ -28,6 +29,8 @@ log = logging.getLogger(__name__)
 
 PATIENCE_SECONDS = 60.0  # For a silent node. A node that says it is still at work is waited for without limit.
 _LOOK_SECONDS = 1.0  # Between looks at one loose call.
+_POLL_SECONDS = 0.1
+HOPEFUL = relaying.AT_WORK, relaying.SILENT
 _AT_ONCE = 4
 _LIVE = "queued", "running"
 
@@ -48,7 +51,7 @@ class Salvage:
         self._store, self._relays, self._debts, self._save, self._is_dead = store, relays, debts, save, is_dead
         self.had_guesses: Callable[[str], bool] = lambda origin: True  # Whether that server has had any lately.
         self._spawn = spawn
-        self._looking: set[LooseCall] = set()
+        self._looking: set[LooseCall | tuple[str, str]] = set()
         self._turns = asyncio.Semaphore(_AT_ONCE)
         relays.on_loose = self._hear_loose
 
@@ -70,10 +73,31 @@ class Salvage:
         await self._collect(run, carrier, how=relaying.FORGET)
         return found.state
 
-    async def stream(self, run: str, key: str) -> Collected:
-        """Ask for the whole of a stream that an earlier script had begun to read."""
-        carrier = await self._carrier(run, key)
-        return await self._collect(run, carrier) if carrier else Collected(0, relaying.LOST)
+    async def sequel(self, run: str, asked: AwaitStream) -> tuple[Part, ...]:
+        """Answer a resumed script. A side effect that is whole before it begins to follow is left to `effect`."""
+        key, first = asked.key, max(0, asked.first)
+        born = Record(await self._store.rows(run, [Kind.INTENT, Kind.UNSENT], key)).intents.get(key)
+        carrier, is_left = await self._carrier(run, key, born), born is not None and not first
+        while carrier and (found := await self._collect(run, carrier, first)).state in (*HOPEFUL, relaying.WHOLE):
+            if found.state == relaying.WHOLE:
+                return () if is_left else found.parts
+            if found.parts and first + len(found.parts) >= asked.least:
+                return found.parts
+            await asyncio.sleep(_POLL_SECONDS)
+        rows = () if is_left else await self._store.rows(run, [Kind.LEFT, Kind.OUTCOME], key)
+        return tuple(Record(row._replace(kind=Kind.RESULT) for row in rows).whole(key) or ())[first:]
+
+    def drop(self, run: str, key: str) -> None:
+        """Have a relay hang up on a call that a resumed script has left."""
+
+        async def hang_up() -> None:
+            if carrier := await self._carrier(run, key):
+                await self._collect(run, carrier, how=relaying.HANG_UP)
+            self._looking.discard((run, key))
+
+        if (run, key) not in self._looking:
+            self._looking.add((run, key))
+            self._spawn(hang_up())
 
     async def sender(self, run: str, key: str, born: int) -> str | None:
         """Return the relay that has a side effect, if it may yet send it or has an outcome to be saved."""
@@ -154,7 +178,7 @@ class Salvage:
             return False
         saved = Record(await self._store.rows(run.id, [Kind.RESULT], call.key)).parts.get(call.key, [])
         is_owed = saved and not saved[-1].last and tuple(saved) == found.parts[: len(saved)]
-        if is_owed and found.state == relaying.WHOLE and not found.parts[-1].failure:
+        if is_owed and found.state == relaying.WHOLE:
             await self._save(run.id, call.born, [part_row(it, False)._replace(kind=Kind.LEFT) for it in found.parts])
         if call.creditor and (stored_id := id_in(found.parts)):
             name = debt_name(call.run, call.born, call.key, stored_id)
