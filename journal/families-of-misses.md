@@ -30,3 +30,9 @@ Two scripts stay short of 80% of their best:
 
 Inspect, with 40 samples and ten connections, lost 0.6 to 1.4 s to one timer. Its server ticks ten times a second, and each tick beside a late call searched the heap for who could end the wait.
 A library's task now keeps that verdict while it waits at the same place. What is left is spread out: two or three forks at 0.2 s each and the page faults after them, the notes on its SQLite buffer, and its clock readings.
+
+## An unmarked gRPC call
+
+`explain` said that the shadow was still at work, for ten calls in a row. It was true: a pass had called the script's open channel, whose descriptors it lacks, and spun until its limit of 10 s of CPU.
+In a pass, such a call is now a side effect. Fifteen ratings behind three unmarked searches, with a loopback model that is not fixed, take 10.2 s for 13.9 s, and `explain` names the side effect.
+They waste 10 calls for 4, since the second model call after each search opens another era.

@@ -1,5 +1,8 @@
 """Libraries that no list knows, installed in site-packages, each built as some agent framework is."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
 import pytest
 from support.waves import check_waves
 
@@ -244,3 +247,22 @@ def restore(name):
     return ask(first)
 """
     check(scripts, source + f"print({loop})", [1, 1, 1, 4, 4], snapshot_after=3)
+
+
+def test_a_pass_goes_past_an_unmarked_grpc_call(scripts):
+    server = grpc.server(ThreadPoolExecutor(1))
+    handlers = {"Put": grpc.unary_unary_rpc_method_handler(lambda data, _: data)}
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("store", handlers)])
+    source = f"""
+import grpc
+from wave_tools import ask_fixed as ask
+put = grpc.insecure_channel("127.0.0.1:{server.add_insecure_port("127.0.0.1:0")}").unary_unary("/store/Put")
+put(b"begin")
+for name in "abcd":
+    print(put(ask(name).encode()))
+"""
+    server.start()
+    try:
+        check_waves(scripts, source, [4])
+    finally:
+        server.stop(0)
