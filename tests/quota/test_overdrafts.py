@@ -43,7 +43,7 @@ def test_one_provider_with_a_bucket_does_not_get_another_with_a_window_flooded()
     async def play():
         fleet = SharingFleet(Metered(limit), limit)
         await fleet.agent("first").chain(1)
-        fleet.hubs[0].upstream = window
+        fleet.send_to(window)
         await asyncio.gather(*(fleet.script(str(number)).chain(5) for number in range(40)))
         await fleet.close()
 

@@ -60,7 +60,10 @@ def play(path, answer, asked=ASKED, method="POST", quota="model", budget=None, c
             session.receive(Need(f"key{number}", Call("ask", quota, "script.py:1"), request, not quota))
         await asyncio.sleep(20)
         await fleet.close()
-        return sum(till.used.values(), Counter()), fleet.spans
+        used = sum(till.used.values(), Counter())
+        for row in till.named:  # Across a network, a team with a budget is charged by the names of its tries.
+            used.update({name: row[name] for name in ("calls", "tokens")} if "try" in row else {})
+        return used, fleet.spans
 
     return run_virtually(whole())
 

@@ -225,6 +225,7 @@ def test_a_wait_for_a_seat_is_counted():
         wide = asyncio.create_task(fleet.script("wide").batch(4))
         await later(1, lambda: fleet.script("late").chain(1))
         await wide
+        await asyncio.sleep(0.1)  # For the figures to reach the gateway.
         return fleet.hubs[0].counters
 
     counters = play(scenario, Provider(latency=(10, 10)), limit=Limit(4))

@@ -48,6 +48,7 @@ def play(*runs, tokens=20):
         for number, arguments in enumerate(runs):
             before, script = len(provider.log), fleet.script(f"run{number}", tokens, Owner(program="code"))
             figures.append((await loop_of_chains(script, *arguments), len(provider.log) - before))
+            await script.session.ended
         await fleet.close()
         return figures
 

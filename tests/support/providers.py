@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from itertools import count
 
 from lookahead.calls.counterpart import Counterpart
+from lookahead.calls.history import History
 from lookahead.calls.holdings import Holdings
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Leg, Line
@@ -19,6 +20,7 @@ from lookahead.calls.states import DONE, GUESSES, State
 from lookahead.core import wire
 from lookahead.core.forms import is_well_formed
 from lookahead.core.handover import Adopt
+from lookahead.core.learning import Lesson
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Head, Kept, Need, Part, Plan, Request
 from lookahead.core.orders import Counted, Recount
 from lookahead.quota.fairness import ANYONE
@@ -176,6 +178,7 @@ class Connection:
         self.leg, self.far.leg = Leg(self.up.send, epoch, self.link.name), Leg(self.down.send, epoch, self.link.name)
         self.counterpart = Counterpart(hub, self.far, run, epoch, owner)
         self.counterpart.claims.open()
+        self.far.on(Lesson, lambda lesson: hub.history.teach(owner.program, lesson))
         self._holdings = runner.hub.holdings
         self._beating = runner.hub.watch(asyncio.create_task(self._beat()))
 
@@ -250,6 +253,12 @@ class Fleet:
             await asyncio.wait([waiter := asyncio.create_task(self._hurried.wait())], timeout=BEAT)
             waiter.cancel()
 
+    def send_to(self, provider):
+        """Have later scripts call another provider."""
+        self._provider = provider
+        for hub in self.hubs:
+            hub.upstream = provider
+
     def script(self, name, tokens=20, owner=ANYONE, max_waste=None):
         hub = self.hubs[next(self._turns) % len(self.hubs)]
         if self.at_runners:
@@ -292,7 +301,10 @@ class Script:
             return
         self._runner, self.connection = runner, Connection(runner, hub, line := Line(), name, 1, owner)
         line.leg = self.connection.leg
-        self.session = Session(runner.hub, name, 1, self._hear, max_waste, owner=owner, line=line)
+        history = History()
+        history.take(owner.program, hub.history.known(owner.program))
+        history.on_lesson = lambda _, lesson: line.tell(lesson)
+        self.session = Session(runner.hub, name, 1, self._hear, max_waste, owner=owner, line=line, history=history)
         self.session.counterpart = self.connection.counterpart
         self.session.slots.obey(hub.terms)
 
