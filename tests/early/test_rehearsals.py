@@ -86,7 +86,7 @@ def test_a_rehearsal_reaches_nothing_outside_its_copy(provider, tmp_path):
         path.listen()
         connect = f"{sys.executable} -c 'import socket; socket.socket(socket.AF_%s).connect(%s)'"
         lines = [
-            f"echo new > {kept}; rm {kept}",
+            f"(echo new > {kept}; rm {kept}) 2>/dev/null",
             connect % ("INET", f'("127.0.0.1", {port.getsockname()[1]})'),
             connect % ("UNIX", f'"{address}"'),
         ]
