@@ -37,6 +37,9 @@ class ToolMarks:
     def __init__(self, texts: Iterable[str]) -> None:
         self._marks = [_parse(text) for text in texts if is_one(text)]
 
+    def __bool__(self) -> bool:
+        return bool(self._marks)
+
     def has(self, *kinds: str) -> bool:
         return any(mark.kind in kinds for mark in self._marks)
 

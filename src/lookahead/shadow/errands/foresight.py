@@ -6,7 +6,7 @@ import os
 import posix
 import sys
 from contextlib import closing
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn, cast
 
 import lookahead
 from lookahead.core import marks
@@ -14,11 +14,13 @@ from lookahead.core.messages import Call
 from lookahead.core.tool_marks import COMMAND, REHEARSE, ToolMarks
 from lookahead.shadow.errands import desk
 from lookahead.shadow.errands.orders import QUICK, Errand, Ran, Run
-from lookahead.shadow.lanes.runtime import LaneRuntime
 from lookahead.shadow.occurrences import reach
 from lookahead.shadow.state import MADE_UP, S
 from lookahead.shadow.tools import ShadowRuntime, unmarked_effect
 from lookahead.shadow.values import NEVER, Blocked
+
+if TYPE_CHECKING:
+    from lookahead.shadow.lanes.runtime import LaneRuntime
 
 _QUICK_FOR_EACH_CALL = 4
 _LISTENER = 3
@@ -28,9 +30,9 @@ _SERVE = (
 )
 
 
-def open_command_desk(routes: tuple[str, ...]) -> None:
+def open_command_desk(tool_marks: ToolMarks) -> None:
     """Call in a snapshot, before its sandbox goes up."""
-    if not ToolMarks(routes).has(COMMAND, REHEARSE):
+    if not tool_marks.has(COMMAND, REHEARSE):
         return
     ours = os.path.dirname(os.path.dirname(lookahead.__file__))
     line = [sys.executable, "-I", "-S", "-B", "-c", _SERVE, str(posix.getpid()), ours, *sys.path[1:]]
@@ -46,8 +48,8 @@ def applies() -> bool:
 
 def outcome_of(errand: Errand) -> bytes:
     """Return it, or raise `Blocked` until it has come. A lane waits for it, and ends if there is none."""
-    if isinstance(marks.runtime, LaneRuntime):
-        return marks.runtime.outcome_of(errand) or S.finish(False)
+    if lane := _lane():
+        return lane.outcome_of(errand) or S.finish(False)
     if waits := S.unwinding or (S.exchanges[-1].deps if S.exchanges and S.exchanges[-1].key is None else 0):
         raise Blocked(waits)  # A retry loop has swallowed the stop.
     if MADE_UP.encode() in (packed := errand.pack()) or S.stand_ins is not None:  # A trial's values are made up too.
@@ -61,6 +63,10 @@ def outcome_of(errand: Errand) -> bytes:
     if reached.key is None:
         raise Blocked(reached.deps)
     return S.facts.results[reached.key][0].data
+
+
+def _lane() -> LaneRuntime | None:
+    return cast("LaneRuntime", marks.runtime) if hasattr(marks.runtime, "outcome_of") else None
 
 
 def _is_worth_starting(call: Call) -> bool:
@@ -77,8 +83,8 @@ def side_effect(what: str) -> NoReturn:
 
 def command(errand: Errand) -> Ran:
     """The same for a command, unless it has looked at a file that the script will have written by then."""
-    if isinstance(marks.runtime, LaneRuntime):  # With no outcome, it is taken to succeed, as any command is there.
-        if outcome := marks.runtime.outcome_of(errand):
+    if lane := _lane():  # With no outcome, it is taken to succeed, as any command is there.
+        if outcome := lane.outcome_of(errand):
             return Ran.unpack(outcome)
         return Ran(0, output := MADE_UP if Run(*errand.order).text else MADE_UP.encode(), output)
     ran = Ran.unpack(outcome_of(errand))

@@ -16,7 +16,6 @@ import marshal
 import os
 import pickle
 import sys
-from dataclasses import dataclass, field
 from typing import Any
 
 from lookahead.core.identity import digest
@@ -37,18 +36,16 @@ _REMEDY = "keep times, durations and ids out of what the commands print"
 Files = dict[str, bytes]
 
 
-@dataclass
 class _Folder:
     """What a pass has done in one working folder that the script has yet to do."""
 
-    steps: list[tuple[Files, Any]] = field(
-        default_factory=list
-    )  # The commands that change files, each after its files.
-    files: Files = field(default_factory=dict)  # Those that the script has written since the last such command.
-    seen: dict[str, Any] = field(default_factory=dict)  # By path: what `S.files` had at the last command.
-    history: str = ""  # A digest of the commands that change files,
-    inputs: str = ""  # and one of the files that were written last.
-    waits: int = 0  # What the last command waits on.
+    def __init__(self) -> None:
+        self.steps: list[tuple[Files, Any]] = []  # The commands that change files, each after the script's own files.
+        self.files: Files = {}  # Those that the script has written since the last such command.
+        self.seen: dict[str, Any] = {}  # By path: what `S.files` had at the last command.
+        self.history = ""  # A digest of the commands that change files.
+        self.inputs = ""  # A digest of the files that were written last.
+        self.waits = 0  # What the last command waits on.
 
 
 def install(marks: ToolMarks) -> None:
