@@ -79,7 +79,7 @@ class Crew:
                 file.seek(0)
                 name = f"{setup.node.name}+{number}"
                 command = [sys.executable, "-P", "-m", "lookahead.runner", str(file.fileno()), name]
-                self._members[number] = subprocess.Popen(command, pass_fds=[file.fileno()], process_group=0)
+                self._members[number] = subprocess.Popen(command, pass_fds=[file.fileno()])
         except OSError as error:
             log.warning("could not start another process: %s", error)
 
