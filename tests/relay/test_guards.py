@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import pickle
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from support.waiting import until
@@ -12,7 +12,20 @@ from support.waiting import until
 from lookahead.core import channel, config, machine
 from lookahead.core.membership import Identity, relay_identity, ticket_for
 from lookahead.core.messages import Request
-from lookahead.core.relaying import GO, Carried, Carry, Connected, Direction, Dropped, RelayHello, RunnerHello, Throb
+from lookahead.core.relaying import (
+    GO,
+    Ban,
+    Carried,
+    Carry,
+    Connected,
+    Direction,
+    Dropped,
+    RelayBeat,
+    RelayHello,
+    RunnerHello,
+    Throb,
+)
+from lookahead.gateway.front.warrants import Warrants
 from lookahead.gateway.members.relays import Relays
 from lookahead.relay.depot import Depot
 from lookahead.relay.setup import setup_from
@@ -21,7 +34,7 @@ from lookahead.upstream.client import Upstream
 
 pytestmark = pytest.mark.quick
 
-KEY, SECRET, RUNNER = b"tickets", "the relay's", Identity("runner1")
+KEY, SECRET, RUNNER = b"tickets", "the relay's", Identity("runner1", "its token")
 
 
 class Rig:
@@ -96,7 +109,7 @@ async def test_a_runner_cannot_go_by_another_name(rig):
 
 async def test_a_runner_whose_token_is_revoked_is_turned_away(rig):
     await until(lambda: rig.depot.links)
-    rig.depot.ban(RUNNER.mark)
+    rig.depot.ban(RUNNER.token)
     assert await rig.heard.get() is None
     await rig.call()
     assert await rig.carry(1) is None and not rig.served
@@ -130,6 +143,16 @@ async def test_a_runners_key_does_not_pass_for_a_relays(identity, is_taken):
     relays = Relays("secret", None, list)
     relays.greet(Mock(mark=identity.mark), RelayHello("relay1", "boot", ("host", 1), "", "", (), "", ""))
     assert bool(relays.by_name) == is_taken
+
+
+async def test_a_gateway_tells_a_relay_which_of_its_runners_tokens_are_revoked():
+    relays, end = Relays("secret", None, list), Mock(mark=relay_identity("relay1").mark)
+    tokens, checks = Mock(holder=AsyncMock(side_effect={"valid": "holder"}.get)), []
+    Warrants(config.Config("", "secret", (), {}), Mock(), relays, None, tokens, checks.append)
+    relays.greet(end, RelayHello("relay1", "boot", ("host", 1), "", "", (), "", ""))
+    end.start.call_args.args[0](RelayBeat(False, 0, (), {}, ("valid", "revoked")))
+    await asyncio.gather(*checks)
+    assert [call.args[0] for call in end.send.call_args_list if type(call.args[0]) is Ban] == [Ban("revoked")]
 
 
 def test_a_relay_is_given_no_key_to_the_store():

@@ -197,6 +197,7 @@ class RelayBeat(NamedTuple):
     flying: int
     loose: tuple[LooseCall, ...]  # Only in the beat to one gateway.
     counters: dict[str, int]
+    tokens: tuple[str, ...] = ()  # Now and then: those with which its runners have joined. Answered by `Ban`s.
 
 
 @record
@@ -217,9 +218,9 @@ class RelayTerms(NamedTuple):
 
 @record
 class Ban(NamedTuple):
-    """The token of the runner with this mark has been revoked."""
+    """This token has been revoked."""
 
-    mark: bytes
+    token: str
 
 
 @record

@@ -52,6 +52,7 @@ class Link:
 
     def __init__(self, channel: Channel, hello: RunnerHello) -> None:
         self.channel, self.send, self.runner = channel, channel.send, hello.identity.name
+        self.token = hello.identity.token
         self.name, self.tally = os.urandom(12).hex(), Tally()
         # A joined runner's own word would open this loopback to teams.
         self.is_local = hello.machine == machine.identity() and (channel.is_within_machine or not hello.identity.token)
@@ -74,7 +75,7 @@ class Depot:
         self._flying: dict[str, Trip] = {}  # By the try's name.
         self._refused: dict[str, float] = {}  # Names that came too late, with the oldest first.
         self._unlinked: dict[Script, float] = {}  # Scripts whose link has ended, and when.
-        self._banned: set[bytes] = set()
+        self._banned: set[str] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
     @property
@@ -92,7 +93,11 @@ class Depot:
 
     def greet(self, channel: Channel, hello: RunnerHello) -> None:
         """Serve a runner, whose first message this is."""
-        if type(hello) is not RunnerHello or channel.mark != hello.identity.mark or channel.mark in self._banned:
+        if (
+            type(hello) is not RunnerHello
+            or channel.mark != hello.identity.mark
+            or hello.identity.token in self._banned
+        ):
             return channel.abort()
         self.links.add(link := Link(channel, hello))
         self._tallies[link.name] = link.tally
@@ -103,9 +108,9 @@ class Depot:
             channel.send(Throb(is_draining=True))
         channel.start(partial(self._hear, link))
 
-    def ban(self, mark: bytes) -> None:
-        self._banned.add(mark)
-        for link in [link for link in self.links if link.channel.mark == mark]:
+    def ban(self, token: str) -> None:
+        self._banned.add(token)
+        for link in [link for link in self.links if link.token == token]:
             link.channel.abort()
 
     def drain(self) -> None:
@@ -222,7 +227,7 @@ class Depot:
             self._forget(trip)
         else:
             trip.steer(Direction(trip.number, asked.how))
-        parts = tuple(trip.parts[asked.first :]) if trip.has_left and not asked.how else ()
+        parts = tuple(trip.parts[asked.first :]) if trip.has_left and asked.how in ("", relaying.NEEDED) else ()
         answer(Collected(asked.question, trip.state, parts, origin_of(trip.shape)))
 
     def await_end(self, asked: AwaitEnd, answer: Callable[[Collected], None]) -> None:

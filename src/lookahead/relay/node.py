@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 
 DRAIN_SECONDS = 14 * 60.0  # A model may think for minutes, and systemd waits for 15.
 ALONE_SECONDS = 30.0  # A relay that drains waits so long for a gateway to take what only it has.
+_CHECK_SECONDS = 5.0
 
 Connect = Callable[[str, int], Awaitable[Channel]]
 
@@ -56,6 +57,8 @@ class Relay:
         self._connect = connect or partial(channel.connect, secret=member.key, tls=trust, mark=member.identity.mark)
         self._listed = self._addresses = member.gateways
         self._gateways: dict[Channel, float] = {}  # With the silence of each.
+        self._checked: set[str] = set()
+        self._checked_at = 0.0
         self._contact = upstream.contact
         self._contact.hurry = self.depot.ask_for_word
 
@@ -98,7 +101,16 @@ class Relay:
         heard = [gateway for gateway, silence in self._gateways.items() if silence <= PULSE_SECONDS]
         chosen, beat = random.choice(heard) if heard else None, self._state()
         for gateway in self._gateways:
-            gateway.send(beat._replace(loose=self.depot.loose_calls()) if gateway is chosen else beat)
+            is_asked = gateway is chosen
+            gateway.send(beat._replace(loose=self.depot.loose_calls(), tokens=self._due_tokens()) if is_asked else beat)
+
+    def _due_tokens(self) -> tuple[str, ...]:
+        """Return the tokens to be checked. A runner whose own is revoked could otherwise go on with an old ticket."""
+        tokens, now = {link.token for link in self.depot.links} - {""}, time.monotonic()
+        if tokens <= self._checked and now < self._checked_at + _CHECK_SECONDS:
+            return ()
+        self._checked, self._checked_at = tokens, now
+        return tuple(tokens)
 
     def _state(self) -> RelayBeat:
         return RelayBeat(self.depot.is_draining, self.depot.flying, (), dict(self.depot.counters))
@@ -137,7 +149,7 @@ class Relay:
         elif type(message) is RelayTerms:
             self.depot.opened = message.opened
         elif type(message) is Ban:
-            self.depot.ban(message.mark)
+            self.depot.ban(message.token)
         elif type(message) is Roll:
             self._addresses = message.gateways | self._listed
 

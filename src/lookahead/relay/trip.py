@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from typing import Any, Protocol
 
@@ -44,7 +45,7 @@ class Trip:
         self.loose_at: float | None = None  # When its runner stopped following it, or last traced it.
         self._upstream, self._is_metered, self._on_end = upstream, order.is_metered, on_end
         self._loop = asyncio.get_running_loop()
-        self._began = self._loop.time()
+        self._began = time.monotonic()
         self._pause: asyncio.Future[None] | None = None  # For `GO` or `READ_ON`.
         self._is_stopped = False
         self._stalled_after = self._times_out_after = -1  # Counts of parts.
@@ -134,7 +135,7 @@ class Trip:
 
     async def _catch_up(self) -> None:
         """A relay that was paused reads that its link has ended only after the request."""
-        if self._upstream.contact.was_away(self._loop.time() - _CATCH_UP_SECONDS, relaying.LOST_SECONDS):
+        if self._upstream.contact.was_away(time.monotonic() - _CATCH_UP_SECONDS, relaying.LOST_SECONDS):
             await asyncio.sleep(_CATCH_UP_SECONDS)
 
     def _leave(self) -> None:

@@ -201,7 +201,9 @@ class Relayed:
     async def _trace(self) -> tuple[Part, ...]:
         """Return more parts of a call whose link has ended, or raise `Undelivered`."""
         while self._may_have_left:
-            traced = await self._script.trace(Trace(self._carrier, self._count))
+            traced = await self._script.trace(
+                Trace(self._carrier, self._count, "" if self._is_early else relaying.NEEDED)
+            )
             self._script.note_held_up(self, traced.state == relaying.SILENT)
             if traced.state == relaying.WHOLE:
                 self._end(is_sure=True)

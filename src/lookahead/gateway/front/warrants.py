@@ -10,10 +10,12 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from lookahead.core.callers import Caller
+from lookahead.core.channel import Channel
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
 from lookahead.core.membership import Dismissed, Identity, Roll, Ticket, Ticketed, listed_gateways, ticket_for
 from lookahead.core.nodes import FilePiece, LateRows, Outcome
+from lookahead.core.relaying import Ban
 from lookahead.gateway.front.tokens import Tokens
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.peers import Peers
@@ -44,6 +46,7 @@ class Warrants:
         self._fleet, self._peers, self._tokens, self._spawn = fleet, peers, tokens, spawn
         self._relays = relays
         fleet.admit, relays.on_greeting = self._admit, lambda channel: channel.send(self._roll)
+        relays.on_token = lambda channel, token: spawn(self._vet_for_relay(channel, token))
         self._key = config.data_keys("tickets")[0]  # Scripts outlive a rotation of the secret, and so must this.
         self._listed = listed_gateways(config)
         self._roll = Roll(self._listed)
@@ -90,7 +93,6 @@ class Warrants:
 
         def dismiss() -> None:
             log.warning("the token of %s has been revoked", runner.name)
-            self._relays.ban(runner.channel.mark)
             runner.channel.send(Dismissed())
             runner.channel.close()
 
@@ -100,6 +102,10 @@ class Warrants:
         self._relays.introduce(runner.channel)
         with self._tokens.watching(holder[1], dismiss):
             await asyncio.shield(runner.channel.closed)
+
+    async def _vet_for_relay(self, relay: Channel, token: str) -> None:
+        if await self._tokens.holder(token) is None:
+            relay.send(Ban(token))
 
     async def call_roll(self) -> None:
         """Tell the runners and relays of each gateway that comes or goes."""

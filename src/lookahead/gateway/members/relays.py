@@ -16,7 +16,6 @@ from lookahead.core.nodes import ABANDON_SECONDS, SILENT_SECONDS
 from lookahead.core.relaying import (
     PULSE_SECONDS,
     AwaitEnd,
-    Ban,
     Carrier,
     Collect,
     Collected,
@@ -62,6 +61,7 @@ class Relays:
         self.by_name: dict[str, Relay] = {}
         self.on_loose: Callable[[Relay, LooseCall], None] = lambda relay, call: None
         self.on_greeting: Callable[[Channel], None] = lambda channel: None
+        self.on_token: Callable[[Channel, str], object] = lambda channel, token: None  # A relay wants it checked.
         self._secret, self._opened, self._runners = secret, opened, runners
         self._loop = asyncio.get_running_loop()
         self._latest: dict[str, RelayHello] = {}  # By name, also of relays that have gone.
@@ -69,7 +69,6 @@ class Relays:
         self.spares_after = 0.0  # Seconds with no relay node, after which runners use those inside gateways.
         self._had_nodes_at = self._loop.time()
         self._called: list[RelayHello] = []  # Those that runners have been told of.
-        self._banned: set[bytes] = set()
         self._questions = itertools.count()
 
     def greet(self, channel: Channel, hello: RelayHello) -> None:
@@ -81,8 +80,7 @@ class Relays:
             earlier.channel.abort()
         relay = self.by_name[hello.name] = Relay(channel, hello)
         self._latest[hello.name] = hello
-        for message in RelayTerms(self._opened), *map(Ban, self._banned):
-            channel.send(message)
+        channel.send(RelayTerms(self._opened))
         self.on_greeting(channel)
         channel.closed.add_done_callback(lambda _: self._part(relay))
         channel.start(partial(self._hear, relay))
@@ -96,12 +94,6 @@ class Relays:
 
         if runner.mark:
             runner.send(RelayRoll(tuple(map(address_of, self._called))))
-
-    def ban(self, mark: bytes) -> None:
-        """Have the relays turn a runner away."""
-        self._banned.add(mark)
-        for relay in self.by_name.values():
-            relay.channel.send(Ban(mark))
 
     async def watch(self) -> None:
         """Silence is counted in checks, so the time that this gateway is itself held up is not blamed on relays."""
@@ -180,6 +172,8 @@ class Relays:
             self._call_roll()
             for call in message.loose:
                 self.on_loose(relay, call)
+            for token in message.tokens:
+                self.on_token(relay.channel, token)
 
     def _part(self, relay: Relay) -> None:
         if self.by_name.get(relay.name) is relay:
