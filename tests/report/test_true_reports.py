@@ -47,6 +47,7 @@ def test_a_rate_is_named_though_the_gateway_had_no_slot_and_the_quota_has_change
         gate.resize(Limit(0, requests=1))  # A gateway that cannot send has no use for a share of the slots.
         asyncio.get_running_loop().call_later(55, gate.resize, Limit(20, requests=1))
         await script.ask("second")
+        await asyncio.sleep(1)  # Its session sends the last span.
         await fleet.close()
         return fleet.spans
 

@@ -68,6 +68,7 @@ class Ask(NamedTuple):
     relay: str = ""  # The one that is to send it.
     age: float | None = None  # If it is at its server already, for how long.
     adopts: str = ""  # Its name, if an earlier gateway has given it a slot. It takes none here.
+    line: str = ""  # As in `Call`.
 
 
 @record

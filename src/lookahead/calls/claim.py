@@ -25,6 +25,7 @@ from lookahead.quota.estimates import Weight
 from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import RATES
 from lookahead.quota.rates import BUCKETS, Charge
+from lookahead.store.record import RUNNER_LOST, Span
 
 _LEEWAY = 1.5  # A declared rate may be this far below the one that its provider states, as a margin.
 _LOOK_SECONDS = 0.02
@@ -84,7 +85,7 @@ class Claim:
         self._wake: asyncio.Future[None] | None = None
         self._waited, self._behind_guess = (0.0, False) if self.is_guess else claimant.take_seat_wait(ask.where.quota)
         self._budget_wait = self._rate_wait = self._rate_seconds = 0.0
-        self._shared_tokens = 0
+        self._shared_tokens, self._sent_at = 0, 0.0
         if place.server:
             place.server.users += 1
 
@@ -120,6 +121,15 @@ class Claim:
     @property
     def is_sent_by_node(self) -> bool:
         return self.is_granted and self.ask.where.is_by_node
+
+    def span_if_lost(self, now: float) -> Span | None:
+        """Return what the timeline is to say of the try, should it have died with its runner at this time of day."""
+        ask = self.ask
+        if not self.is_sent_by_node or ask.relay or ask.effect or self._is_abandoned:
+            return None
+        call = ask.key, ask.tool, ask.line, ask.where.quota or None, False, self._odds if self.began_early else 1.0
+        times = now - (self._now() - self._sent_at), now, None
+        return Span(*call, *times, "failed", 0.0, False, 0.0, error=RUNNER_LOST)
 
     # Waiting.
 
@@ -221,7 +231,7 @@ class Claim:
         self._tell_grant()
 
     def _enter_as_sent(self, age: float) -> None:
-        self._is_sent, place = True, self.place
+        self._is_sent, self._sent_at, place = True, self._now() - age, self.place
         self._blame.sent(self, self.is_guess, age)
         if self.is_guess and place.server:
             place.server.gates.add(self._gate)

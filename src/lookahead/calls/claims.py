@@ -25,6 +25,7 @@ from lookahead.core import orders
 from lookahead.quota.congestion import LONGEST_PAUSE
 from lookahead.quota.fairness import Owner
 from lookahead.quota.rates import Charge
+from lookahead.store.record import Span
 
 _SEAT_SECONDS = 0.1  # A seat that comes sooner was only a message away.
 _SEAT_PATIENCE = 0.25  # One that comes later waits for a guess to end, and the run starts without it.
@@ -199,6 +200,9 @@ class Claims:
             self.providers.host(host).pause(-count)
         self._charges.clear()
         self.providers.dismiss(self)
+
+    def spans_if_lost(self, now: float) -> list[Span]:
+        return [span for claim in self._claims.values() if (span := claim.span_if_lost(now))]
 
     # For its claims.
 

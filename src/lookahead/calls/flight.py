@@ -132,7 +132,8 @@ class Flight(Try):
             quote = Quote(size.model[:200], size.prompt, weight[0], size.longest_answer, likely, order.has_unseen_input)
         odds = self.odds if self.guess else None
         names = number, self.key, self.where, self.call.tool
-        return Ask(*names, odds, self._number, self.effect, credit, weight, kind, *owner.prompt, quote, self.relay, age)
+        ask = Ask(*names, odds, self._number, self.effect, credit, weight, kind, *owner.prompt, quote, self.relay, age)
+        return ask._replace(line=self.call.line)
 
     def _ask_own_streams(self, keys: tuple[str, ...]) -> None:
         """The script waits for this call in the middle of streams that may never end, so their slots give way."""

@@ -278,14 +278,19 @@ class Occurrence(Question[Flight]):
             self._session.hold_back(self, not flight.admitted)
 
     def _admit(self, flight: Flight) -> None:
-        slots, quota = self._session.slots, self._choose_quota()
-        has_other_quota = slots.declared(quota) != flight.declared or (flight.declared and quota != flight.where.quota)
-        if has_other_quota and not self.machine.is_unsent:
+        if self._has_other_quota(flight) and not self.machine.is_unsent:
             self.handle(On.READY)
         elif seconds := self._keep_apart(flight):
             self._hold_off(flight, seconds)
         else:
             self.handle(Admitted(bool(flight.relay)))
+
+    def _has_other_quota(self, flight: Flight) -> bool:
+        """Tell whether a try has got a slot that no longer governs it. A change of mere limits costs it no turn."""
+        quota = self._choose_quota()
+        if not ((limit := self._session.slots.declared(quota)) and flight.declared):
+            return limit != flight.declared
+        return quota != flight.where.quota or (flight.guess and limit.cancellable != flight.declared.cancellable)
 
     def _keep_apart(self, flight: Flight) -> float:
         """Return for how long a try that has its slot has to wait, to keep side effects and early lookups apart."""

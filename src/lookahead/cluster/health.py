@@ -19,11 +19,12 @@ class Health(msgspec.Struct, frozen=True):
     promised: int = 0
 
 
-class Readiness(msgspec.Struct, frozen=True):
+class Readiness(msgspec.Struct, frozen=True, omit_defaults=True):
     """The body of a gateway's /readyz."""
 
     ready: bool
-    runners: dict[str, str]  # The state of each runner and relay that is connected to it.
+    runners: dict[str, str]  # The state of each runner that is connected to it,
+    relays: dict[str, str] = {}  # and of each relay.
 
 
 CALLERS = "runner", "relay"
@@ -46,7 +47,7 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
             found[name] = Health("deposed")
     for node, report in zip(gateways, reports, strict=True):
         found[node.name] = Health("serving" if report.ready else "not ready", report.ready) if report else SILENT
-    serving = [report.runners for report in reports if report and report.ready]
+    serving = [report.runners | report.relays for report in reports if report and report.ready]
     for node in nodes:
         if node.role in CALLERS:
             absent = (None, "silent") if node.role == "relay" else (None,)

@@ -18,7 +18,7 @@ class Kind(IntEnum):
     RESULT = 2  # One part of a call that may be prefetched. key: the call's. number: the part's.
     INTENT = 3  # A side effect is about to start. key: the call's. number: the sender's epoch.
     OUTPUT = 4  # key: "1" or "2". number: the offset in that stream. data: the bytes.
-    TIMELINE = 5  # key: the epoch. number: counts that epoch's rows.
+    TIMELINE = 5  # key: the epoch. number: counts that epoch's rows, or is -1 for what died with its runner.
     OUTCOME = 6  # One part of a side effect's result, laid out like RESULT.
     UNSENT = 7  # Takes back the INTENT with this key and number: it never started, and never will.
     PLACE = 8  # Where a script was started. It is saved before anything that the script sends. number: the epoch.

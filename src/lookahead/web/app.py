@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from lookahead.cluster.health import Readiness
+from lookahead.cluster.health import CALLERS, Readiness
 from lookahead.cluster.peers import answer, open_session
 from lookahead.core.config import Config, Node
 from lookahead.core.waiting import wait_for
@@ -57,8 +57,8 @@ def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], 
 
         async def ready(request: web.Request) -> web.Response:
             nodes = desk.nodes() if access.has_secret(request) else []  # A load balancer learns no names.
-            runners = {node["name"]: node["state"] for node in nodes if node["role"] != "gateway"}
-            response = answer(Readiness(desk.ready, runners))
+            runners, relays = ({it["name"]: it["state"] for it in nodes if it["role"] == role} for role in CALLERS)
+            response = answer(Readiness(desk.ready, runners, relays))
             response.set_status(200 if desk.ready else 503)
             return response
 

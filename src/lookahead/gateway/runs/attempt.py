@@ -100,6 +100,7 @@ class Attempt:
         self._may_guess = True
         self._opened = hub.opened if job.team else None
         self._places: ProgramPlaces | None = None
+        self.lost_spans: list[Span] = []  # Of the tries that its runner was sending when that was lost.
         self.env = claim.env or {}  # The host adds its team's keys, which are never stored with the run.
         self.cut: asyncio.Future[Cut] = asyncio.get_running_loop().create_future()
         self.line = line = Line()
@@ -262,6 +263,7 @@ class Attempt:
     def lose(self, epoch: int | None, reason: str, blame: bool, final: bool = False) -> None:
         """The runner says that this attempt is over, or with no epoch, the runner is gone."""
         if epoch is None:
+            self.lost_spans = self.lost_spans or self.claims.spans_if_lost(time.time())
             self.stop(Cut(reason, 1))
         elif epoch == self._claim.epoch:
             self.stop(Cut(reason, 2 if blame else 0, final))

@@ -23,8 +23,9 @@ from lookahead.gateway.runs.strain import Strain
 from lookahead.gateway.runs.tenancy import Tenancy
 from lookahead.gateway.runs.tryouts import Tryout
 from lookahead.gateway.runs.witness import Witness
+from lookahead.store.base import Row
 from lookahead.store.queue import Claim, Queue
-from lookahead.store.record import Place, Record
+from lookahead.store.record import Place, Record, timeline_row
 from lookahead.store.turns import Line
 
 log = logging.getLogger(__name__)
@@ -53,6 +54,7 @@ class _Owned:
         self.attempt: Attempt | None = None
         self.runner: Runner | None = None  # Of its latest attempt that got one.
         self.successor: Runner | None = None  # That on which a tryout has passed, until the next attempt is placed.
+        self.lost_row: Row | None = None  # For the timeline, unless the script of its last attempt turns out to live.
         self.task: asyncio.Task[None]
 
 
@@ -387,6 +389,7 @@ class Host:
                 await self._queue.fail(run, epoch, _SET_ASIDE.format(count=crashes.suspicions, last=cut.reason))
                 return False
         log.info("run %s starts again: %s", run, cut.reason)
+        owned.lost_row = timeline_row(epoch, -1, attempt.lost_spans) if attempt.lost_spans else None
         owned.claim = owned.claim._replace(crashes=crashes)
         return True
 
@@ -412,6 +415,8 @@ class Host:
                 owned.runner = alive_on
                 self._admission.started(owned, attempt.witness.quotas)
                 return None
+            if owned.lost_row:
+                attempt.scribe.add(owned.lost_row)
             crashes = claim.crashes
             if (progress := attempt.witness.progress + len(record.output[1])) != crashes.progress:
                 crashes = crashes._replace(strikes=0, progress=progress)
