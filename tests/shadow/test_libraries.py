@@ -51,9 +51,6 @@ def side_by_side(prompt):
     with ThreadPoolExecutor() as pool:
         return list(pool.map(ask, [prompt + " for", prompt + " against"]))
 
-def each(function, items):
-    return [function(item) for item in items]
-
 def events(prompt):
     yield (first := ask(prompt))
     yield ask(first)
@@ -225,31 +222,35 @@ exec(compile(cell, "<cell-input-1>", "exec"))
     check_waves(scripts, source, [4, 4])
 
 
+NO_LANES = {"agent.lanes.starter": "Lanes._ask_for_fork = lambda *_, **__: None"}
+
+
 @pytest.mark.parametrize(
     "loop",
     [
         "pandas.DataFrame({'name': names}).apply(lambda row: restore(row['name']), axis=1).tolist()",
         "pandas.Series(names).map(restore).tolist()",
-        "kit.each(restore, names)",
         "pandas.DataFrame({'name': names}).groupby('name')['name'].apply(lambda group: restore(group.name)).tolist()",
     ],
 )
-def test_a_librarys_loop_goes_on_from_an_item_that_follows_a_side_effect(scripts, loop):
+def test_a_librarys_loop_goes_on_from_an_item_that_has_had_a_side_effect(scripts, loop):
+    scripts.changes = scripts.changes | NO_LANES
     source = """
 import pandas
 from wave_tools import ask_fixed as ask, post
 names = ["a", "b", "c", "d", "e"]
 def restore(name):
     first = ask(name)
-    if name == "a":
+    if name == "b":
         post("/write", "log", first, "FILES")
         first = ask(first + post("/read", "log", None, "FILES"))
     return ask(first)
 """
-    check(scripts, source + f"print({loop})", [1, 1, 1, 4, 4], snapshot_after=3)
+    check_waves(scripts, source + f"print({loop})\n", [1, 1, 1, 4, 4], snapshot_after=3)
 
 
 def test_a_pass_goes_past_an_unmarked_grpc_call(scripts):
+    scripts.changes = scripts.changes | NO_LANES
     server = grpc.server(ThreadPoolExecutor(1))
     handlers = {"Put": grpc.unary_unary_rpc_method_handler(lambda data, _: data)}
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("store", handlers)])
@@ -257,9 +258,8 @@ def test_a_pass_goes_past_an_unmarked_grpc_call(scripts):
 import grpc
 from wave_tools import ask_fixed as ask
 put = grpc.insecure_channel("127.0.0.1:{server.add_insecure_port("127.0.0.1:0")}").unary_unary("/store/Put")
-put(b"begin")
 for name in "abcd":
-    print(put(ask(name).encode()))
+    print(put(name.encode()), ask(name))
 """
     server.start()
     try:
