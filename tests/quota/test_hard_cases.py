@@ -4,12 +4,13 @@ import asyncio
 from statistics import fmean, median
 
 import pytest
+from support.providers import later
 from support.slot_cluster import Cluster, Shape
 from support.virtual import run_virtually
 
-from lookahead.quota.fairness import FIRST, Owner
+from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit, reserve_of
-from lookahead.quota.machine import Preempt, Quota, Start
+from lookahead.quota.machine import Quota, Start
 
 pytestmark = pytest.mark.quick
 
@@ -56,68 +57,29 @@ def test_of_two_programs_the_run_with_fewer_guesses_waiting_goes_first():
     assert [program for program, _ in started(quota.step(0))] == ["narrow"] * 3 + ["wide"]
 
 
+async def beside_a_batch(cancellable, seed, batch_at, light_at, seconds):
+    """Return the cluster, and the runs of a team that submits one now and then."""
+    cluster = Cluster(200, 2, cancellable, TEAMS, seed, gap=0.1)
+    arriving = asyncio.create_task(later(light_at, lambda: cluster.arrive(0.5, [SMALL], seconds, "light")))
+    await asyncio.sleep(batch_at)
+    for _ in range(1000):
+        cluster.submit(ROW, "batch", is_batch=True)
+    await cluster.finish(runs := await arriving)
+    return cluster, runs
+
+
 @pytest.mark.parametrize(("cancellable", "seed"), [(False, 0), (True, 1)])
-def test_a_team_looks_ahead_beside_a_batch_that_keeps_the_quota_full(cancellable, seed):
-    async def scenario():
-        cluster = Cluster(60, 2, cancellable, TEAMS, seed, gap=0.1)
-        await asyncio.sleep(1)
-        for _ in range(400):
-            cluster.submit(ROW, "batch", is_batch=True)
-        await asyncio.sleep(5)
-        runs = await cluster.arrive(0.1, [SMALL], 150, "light")
-        await cluster.finish(runs)
-        return cluster, runs
-
-    cluster, runs = run_virtually(scenario())
-    assert max(run.first_call for run in runs) < 2 and median(run.took for run in runs) < 6  # In order it is 36 s.
-    assert fmean(look.busy for look in cluster.looks[20:] if look.queued) > 0.98 * 60
-    assert max(look.live for look in cluster.looks) < 100
-    assert not (cancellable and cluster.waits_behind_guesses)
+def test_a_batch_leaves_room_for_another_teams_guesses(cancellable, seed):
+    cluster, runs = run_virtually(beside_a_batch(cancellable, seed, batch_at=25, light_at=1, seconds=100))
+    assert max(run.first_call for run in runs) < 2 and median(run.took for run in runs) < 7  # In order it is 36 s.
+    assert fmean(look.busy for look in cluster.looks[140:]) > 0.9 * 200
+    assert not cluster.waits_behind_guesses
 
 
-def test_a_team_starts_at_once_beside_a_batch_whose_calls_end_in_waves():
-    async def scenario():
-        cluster = Cluster(300, 2, weights=TEAMS)
-        await asyncio.sleep(1)
-        for _ in range(1000):
-            cluster.submit(Shape("row", 4, seconds=30, spread=0), "batch", is_batch=True)
-        await asyncio.sleep(3)
-        await cluster.finish(runs := await cluster.arrive(0.2, [Shape("one", 1, seconds=2)], 70, "light"))
-        return cluster, runs
-
-    cluster, runs = run_virtually(scenario())
-    assert max(run.first_call for run in runs) < 2
-    assert median(look.busy for look in cluster.looks) >= 0.98 * 300
-
-
-def crowded(cancellable=False, **caps):
-    quota = Quota(Limit(4, cancellable=cancellable))
-    quota.teams.weights, quota.teams.caps = TEAMS, {"batch": 0, **caps}
-    for number in range(6):
-        quota.need(f"row{number}", f"row{number}", 0, owner=Owner(team="batch"))
-    for number in range(6):
-        quota.guess(f"guess{number}", "run", 0, 1.0, owner=Owner(team="light"))
-    return quota
-
-
-def test_a_teams_guesses_stop_at_its_share_and_follow_its_needed_calls():
-    quota = crowded(light=3)
-    quota.need("needed", "run", 0, owner=Owner(team="light"))
-    assert [it for it in started(quota.step(0)) if it != "row0"] == ["needed", "guess0", "guess1"]
-
-
-def test_no_guess_is_owed_a_slot_unless_the_quota_is_crowded():
-    quota = crowded()
-    quota.teams.caps = None
-    assert started(quota.step(0)) == ["row0", "row1", "row2", "row3"]
-
-
-def test_guesses_beyond_a_share_that_has_shrunk_are_hung_up_on():
-    quota = crowded(cancellable=True, light=3)
-    quota.step(0)
-    assert quota.step(1) == []
-    quota.teams.caps = {"batch": 0, "light": 2}
-    assert quota.step(2) == [Preempt("guess2")] and quota.step(2) == []
+def test_a_team_that_comes_after_a_batch_looks_ahead_once_runs_of_that_have_ended():
+    cluster, runs = run_virtually(beside_a_batch(False, 0, batch_at=1, light_at=15, seconds=150))
+    assert max(look.live for look in cluster.looks[:60]) < 1.5 * 200 and cluster.looks[59].busy == 200
+    assert median(run.took for run in runs[:5]) > 30 and median(run.took for run in runs[-15:]) < 7
 
 
 @pytest.mark.parametrize(("gateways", "seed"), [(1, 0), (3, 1)])
@@ -162,13 +124,6 @@ def test_a_run_has_its_place_in_line_back_once_its_lost_call_has_ended():
     assert started(quota.step(2)) == ["second"]
     quota.release("lost", 3)
     assert started(quota.step(3)) == ["again"]
-
-
-def test_a_displaced_runs_call_that_is_at_its_server_already_still_goes_first():
-    quota = with_a_lost_call()
-    quota.need("second", "survivor", 2)
-    quota.need("moved", "resumed", 2, owner=Owner(priority=FIRST))
-    assert started(quota.step(2)) == ["moved"]
 
 
 def test_a_slow_providers_backlog_stays_queued_but_no_chain_waits_there():

@@ -7,9 +7,9 @@ import pytest
 from support.rated import Metered, SharingFleet
 from support.virtual import run_virtually
 
-from lookahead.quota.fairness import FIRST, Owner
+from lookahead.quota.fairness import Owner
 from lookahead.quota.limit import Limit
-from lookahead.quota.machine import Preempt, Quota, Start
+from lookahead.quota.machine import Preempt, Quota
 
 pytestmark = pytest.mark.quick
 
@@ -56,13 +56,3 @@ def test_a_priority_does_not_shield_a_teams_guesses_from_a_hang_up():
     quota.step(0)
     quota.join("new")
     assert [todo.holder[0] for todo in quota.step(1) if isinstance(todo, Preempt)] == ["a"]
-
-
-def test_a_call_that_is_at_its_server_already_goes_before_any_teams():
-    quota = Quota(Limit(2))
-    quota.teams.weights = {"a": 1, "b": 1}
-    quota.need("first", "run", 0, owner=Owner(team="a"))
-    quota.step(0)
-    quota.need("other", "other", 1, owner=Owner(team="b"))
-    quota.need("moved", "moved", 1, owner=Owner(priority=FIRST, team="a"))
-    assert quota.step(1) == [Start("moved")]

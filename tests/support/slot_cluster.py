@@ -171,7 +171,7 @@ class Run:
 
 class Gateway:
     def __init__(self, cluster, boot):
-        self.cluster, self.boot, self.runs = cluster, boot, set()
+        self.cluster, self.boot, self.runs, self._has_heard = cluster, boot, set(), False
         self.stirred, self.is_hurried, self._others = asyncio.Event(), False, []
         self.gate = Gate(cluster.limit._replace(slots=0), lambda: True, self.stirred.set)
         self.share = Share(POOL, pools_of({"model": cluster.limit})[POOL], boot)
@@ -211,6 +211,7 @@ class Gateway:
         self._others, self._peers.members = others, [*others, me]
         share.confirm(held)
         self._plan()
+        self._has_heard = self.cluster.queued > 0
         self.gate.quota.backlog.note_queue(self.cluster.queued, self.cluster.live, bid.total, len(rows))
         if wakes and held < bid.ask:
             self._woke_others = asked
@@ -222,7 +223,7 @@ class Gateway:
         cluster = self.cluster
         while True:
             await asyncio.sleep(0.1)
-            has_heard = self.gate.quota.backlog.has_queue or cluster.queued < 10
+            has_heard = self._has_heard or cluster.queued < 10
             if most := has_heard * min(200, -(-cluster.queued // len(cluster.gateways))):
                 for line, runs in self.admission.deal(cluster.lines(), most).items():
                     for _ in range(runs):

@@ -25,20 +25,12 @@ _FIRST_TURN = -(2**62)  # Turns are compared with the ages of other runs, which 
 class Backlog:
     def __init__(self) -> None:
         self.full_until = -math.inf
-        self.has_queue = False
         self._expected = 0  # So many of the next runs to start have been in a long queue.
         self._turns: dict[str, int] = {}  # For each live run that has, the turn of its last guess.
-
-    def __contains__(self, run: str) -> bool:
-        return run in self._turns
-
-    def __len__(self) -> int:
-        return len(self._turns)
 
     def note_queue(self, queued: int, running: int, slots: int, gateways: int = 1) -> None:
         """Take in the counts of the whole cluster. The short end of a queue that was long is part of its batch."""
         is_long = queued >= max(_SHORTEST_QUEUE, slots / _SLOTS_PER_RUN) and queued + running > slots
-        self.has_queue = queued > 0
         part = math.ceil(queued / gateways)
         self._expected = part if is_long else min(self._expected, queued)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from lookahead.quota.ranking import Ranking
@@ -28,10 +28,8 @@ class Owner(NamedTuple):
 
 
 ANYONE = Owner()
-FIRST = 1 << 62
-"""A priority above any run's. It counts across teams."""
-LAST = -FIRST
-"""A priority below any run's. It counts across teams too."""
+LAST = -(1 << 62)
+"""A priority below any run's, and the only one that counts across teams."""
 
 
 class FairQueue(Generic[T]):
@@ -80,17 +78,9 @@ class FairQueue(Generic[T]):
     def best(self) -> T:
         if len(self._queues) == 1:
             return next(iter(self._queues.values())).best()
-        urgent = [owner for owner in self._queues if owner.priority == FIRST]
-        usual = urgent or [owner for owner in self._queues if owner.priority != LAST]
-        return self._best_of(owner.team for owner in usual or self._queues)
-
-    def best_among(self, may_go: Callable[[str], bool]) -> T | None:
-        """Return the best item of the teams that may go, if they have any."""
-        teams = [owner.team for owner in self._queues if may_go(owner.team)]
-        return self._best_of(teams) if teams else None
-
-    def _best_of(self, teams: Iterable[str]) -> T:
-        team = min(dict.fromkeys(teams), key=lambda team: (self._load(team), self._served.get(team, 0)))
+        usual = [owner for owner in self._queues if owner.priority != LAST]
+        teams = dict.fromkeys(owner.team for owner in usual or self._queues)
+        team = min(teams, key=lambda team: (self._load(team), self._served.get(team, 0)))
         return self._queues[min((owner for owner in self._queues if owner.team == team), key=self._place)].best()
 
     def by_team(self) -> tuple[Counter[str], Counter[str]]:

@@ -8,14 +8,14 @@ Each live run has a seat: a slot that no guess may take. So its next needed call
 if the server ignores hang-ups. `seats` says when guesses may borrow one. A stream that the script leaves drains in
 that seat, so a quota that has no cluster's reserve keeps one more slot while it may have streams.
 
-`orphans` says who bears a slot that a lost call holds, and `teams` when a guess is owed a slot in a crowded quota.
+`orphans` says who bears a slot that a lost call holds.
 """
 
 from __future__ import annotations
 
 import heapq
 import math
-from collections import Counter, OrderedDict, defaultdict
+from collections import Counter, OrderedDict
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
@@ -24,7 +24,7 @@ from typing import Generic, NamedTuple, TypeVar
 from lookahead.quota.backlog import SURE, Backlog
 from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
-from lookahead.quota.fairness import ANYONE, FIRST, LAST, FairQueue, Owner
+from lookahead.quota.fairness import ANYONE, LAST, FairQueue, Owner
 from lookahead.quota.limit import SLOWEST_SECONDS, Limit
 from lookahead.quota.orphans import Orphans
 from lookahead.quota.patrons import Patrons
@@ -51,7 +51,6 @@ LONGEST_GUESS = SLOWEST_SECONDS + 120
 _MEMORY = 3600.0  # Seconds for which a long call is remembered.
 _WAKING_SECONDS = 5.0  # A sleeper's seat is free so long before it wakes, since its word may have come late.
 _PACE_TICK = 0.01
-_SLOTS_FOR_ONE_KEPT = 50
 _WIDE_FAN = 32  # Programs whose runs have this many guesses waiting share the slots evenly.
 _ANY_SCOPE, _WEIGHTLESS = Scope(), Weight()
 
@@ -109,8 +108,6 @@ class Demand(NamedTuple):
     guessing: int  # Slots held by guesses, wanted or not.
     guesses_waiting: int
     runs_waiting: int
-    owed: int  # The guesses, in flight or waiting, that teams are owed.
-    owed_out: int  # Those of them that hold slots.
     lost: int  # Slots held by calls whose end nobody can see.
     displaced: int  # So many of the needed calls can wait until those have ended.
     rates: dict[str, Appetite]  # For each limit by the minute that it has any use for.
@@ -132,7 +129,6 @@ class _Claim:
     since: float  # When it was asked for, and later when it started.
     odds: float = 1.0
     guess: bool = False  # Its slot counts as speculation.
-    is_owed: bool = False  # It is a guess whose slot counts as its team's share instead.
     is_lost: bool = False
     blocked: bool = False
     behind_guess: bool = False
@@ -142,10 +138,6 @@ class _Claim:
     turn: int | None = None  # For a guess of a large batch, this takes the place of its run's age.
     leaves_later: bool = False
     scope: Scope = _ANY_SCOPE
-
-    @property
-    def is_early(self) -> bool:
-        return self.guess or self.is_owed
 
 
 class Quota(Generic[H]):
@@ -168,7 +160,6 @@ class Quota(Generic[H]):
         self.backlog = Backlog()  # Tell it how long the queue of runs is.
         self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since the backlog forbids them.
         self._guessing: dict[H, _Claim] = {}
-        self._owed: defaultdict[str, dict[H, _Claim]] = defaultdict(dict)  # By team, those that hold slots.
         self._orphans, self._turnover = Orphans(), Turnover()
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
         self._cooling: list[tuple[float, bool]] = []  # A heap: until when, and whether it was a guess.
@@ -194,8 +185,7 @@ class Quota(Generic[H]):
     def join(self, run: str, owner: Owner = ANYONE) -> None:
         """A run is about to start. It gets `Seated` once no guess is in its seat, or as soon as it needs a call."""
         self._joining[run] = owner
-        if not self.teams.is_modest(owner.team):  # Otherwise the long queue is another team's.
-            self.backlog.join(run)
+        self.backlog.join(run)
         if self.seats.needs(run):
             self._returning.append(run)
 
@@ -286,9 +276,8 @@ class Quota(Generic[H]):
     def promote(self, holder: H) -> None:
         """The script has reached a guess that is in flight."""
         claim = self._guessing.pop(holder)
-        self._end_debt(holder, claim)
-        self._speculative -= claim.guess
         claim.state, claim.guess = State.NEEDED, False
+        self._speculative -= 1
         self._needed += 1
         self._want(claim, 1)
         self._hoping.gave_back(claim.owner)
@@ -318,15 +307,7 @@ class Quota(Generic[H]):
                 self._asking.put(holder, self._place_in_line(self._claims[holder]))
 
     def _place_in_line(self, claim: _Claim) -> Owner:
-        return claim.owner._replace(priority=LAST) if self._is_displaced(claim) else claim.owner
-
-    def _is_displaced(self, claim: _Claim) -> bool:
-        return claim.run in self._orphans.runs and claim.owner.priority != FIRST
-
-    def _end_debt(self, holder: H, claim: _Claim) -> None:
-        if claim.is_owed:
-            claim.is_owed = False
-            del self._owed[claim.owner.team][holder]
+        return claim.owner._replace(priority=LAST) if claim.run in self._orphans.runs else claim.owner
 
     def release(
         self,
@@ -359,8 +340,7 @@ class Quota(Generic[H]):
             if was_needed and not self.seats.needs(claim.run):
                 self._orphans.begin_pause(claim.run, now)
             self._leaving -= claim.leaving
-            (self._hoping if claim.is_early else self._asking).gave_back(claim.owner)
-            self._end_debt(holder, claim)
+            (self._hoping if claim.guess else self._asking).gave_back(claim.owner)
             if claim.is_lost:
                 self._count_lost(claim.run, -1)
             self.teams.hold(claim.owner.team, -1, now)
@@ -398,10 +378,9 @@ class Quota(Generic[H]):
         self._rates_at(now)
         slots = math.inf if self.limit.slots is None else self.limit.slots
         todo: list[Start[H] | Preempt[H] | Seated] = []
-        self._is_rationed = self._is_congested = False
-        while self._busy < slots and (start := self._start_owed_guess(slots, now) or self._start_needed(slots, now)):
+        while self._asking and (start := self._start_needed(slots, now)):
             todo.append(start)
-        self._note_blocked(slots)
+        self._note_blocked(slots, now)
         while (run := self._next_to_seat(slots, now)) is not None:
             del self._joining[run]
             self.seats.add(run)
@@ -414,17 +393,15 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
-            self._cancel_debts()
-            guesses = (each for each in self._guessing.items() if each[1].guess)
-            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), guesses)
+            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), self._guessing.items())
         elif self._speculative and self._committed() > slots:
             todo += self._preempt(self._committed() - self._leaving - slots, self._overdue_guesses(now))
         if not self.drains and (surplus := self.congestion.surplus(now)):
-            guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).is_early)
+            guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
             troubled = (each for each in guesses if self.congestion.is_troubled(each[1].scope, now))
             todo += self._preempt(surplus - self._leaving, troubled)
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
-        last = len(todo) + most_guesses
+        self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
         passed_over: list[H] = []
         self._review_shelf(now)
         has_spare = self.drains and self.limit.goal is None and slots > 2  # One is the seat, and one for guesses.
@@ -463,13 +440,7 @@ class Quota(Generic[H]):
 
     def _start_needed(self, slots: float, now: float) -> Start[H] | None:
         """Give a free slot to the next needed call, if that can go."""
-        if not self._asking:
-            return None
-        claim = self._claims[holder := self._asking.best()]
-        if self._is_displaced(claim) and self._busy + self._orphans.seats_to_leave(now) >= slots:
-            return None
-        may_take_last = claim.run not in self.backlog or claim.owner.priority == FIRST
-        if not may_take_last and self._busy + self.kept_from_batch(now) >= slots:
+        if self._busy >= slots or self._lacks_slot(claim := self._claims[holder := self._asking.best()], slots, now):
             return None
         if lacking := self._rates.lacking(claim.weight):
             self.teams.note_short_of(lacking)
@@ -480,43 +451,9 @@ class Quota(Generic[H]):
         self._needed += 1
         return start
 
-    def _start_owed_guess(self, slots: float, now: float) -> Start[H] | None:
-        """Give a free slot to a guess whose team is owed one, unless such a team has a needed call waiting."""
-        if self.teams.caps is None or self._asking.best_among(self._is_owed) is not None:
-            return None
-        if self._asking and self._claims[self._asking.best()].owner.priority == FIRST:
-            return None
-        if self._busy + self.kept_from_batch(now) >= slots:
-            return None
-        while (holder := self._hoping.best_among(self._is_owed)) is not None:
-            claim = self._claims[holder]
-            if self.backlog.forbids(claim.run, claim.odds, now):
-                self._shelve(holder)
-                continue
-            if self._has_rates() and not self._rates.admits_guess(claim.weight, self._pace(now)):
-                return None
-            if not self._provider_admits(claim, claim.scope, now, is_unknown=False):
-                return None
-            self._end_hope(holder)
-            claim.guess, claim.is_owed = False, True
-            self._guessing[holder] = self._owed[claim.owner.team][holder] = claim
-            self._start(holder, claim, State.GUESSING, now)
-            return Start(holder)
-        return None
-
-    def _is_owed(self, team: str) -> bool:
-        return self.teams.owed(team) > 0
-
-    def _cancel_debts(self) -> None:
-        """Count the latest guesses of teams that now have more than they are owed as speculation."""
-        for team, guesses in self._owed.items():
-            if not guesses or (surplus := -self.teams.owed(team)) <= 0:
-                continue
-            surplus -= self._hoping.by_team()[0][team] - len(guesses)  # Its other guesses go first.
-            while guesses and surplus > 0:
-                claim = guesses.popitem()[1]
-                claim.guess, claim.is_owed = True, False
-                self._speculative, surplus = self._speculative + 1, surplus - 1
+    def _lacks_slot(self, claim: _Claim, slots: float, now: float) -> bool:
+        """Tell whether no slot is free for a needed call. Some may be kept for other runs' needed calls."""
+        return self._busy + (self._orphans.seats_to_leave(now) if claim.run in self._orphans.runs else 0) >= slots
 
     def _shelve(self, holder: H) -> None:
         self._hoping.discard(holder)
@@ -579,13 +516,13 @@ class Quota(Generic[H]):
         claim.state = state
         claim.since = self._flying[holder] = now
         self._busy += 1
-        (self._hoping if claim.is_early else self._asking).took(claim.owner)
+        (self._hoping if claim.guess else self._asking).took(claim.owner)
         self.teams.hold(claim.owner.team, 1, now)
         tokens, output = self._tokens(claim.weight)
-        self.congestion.sent(holder, claim.run, now, claim.is_early, tokens, claim.scope, output)
+        self.congestion.sent(holder, claim.run, now, claim.guess, tokens, claim.scope, output)
         self._first_start = min(self._first_start, now)
         if self._has_rates():
-            claim.charge = self._rates.charge(claim.weight, claim.is_early)
+            claim.charge = self._rates.charge(claim.weight, claim.guess)
             self._count_for_team(claim, 1, now)
             if not claim.leaves_later:
                 self._rates.date(claim.charge)
@@ -606,11 +543,11 @@ class Quota(Generic[H]):
         self._busy -= 1
         self._speculative -= guess
 
-    def _note_blocked(self, slots: float) -> None:
+    def _note_blocked(self, slots: float, now: float) -> None:
         for claim in self._unblocked:
             if claim.state is State.ASKING:
                 claim.blocked = True
-                short_of_slots = self._busy >= slots and self._speculative > 0
+                short_of_slots = self._speculative > 0 and self._lacks_slot(claim, slots, now)
                 short_of_rate = not self._rates.admits_needed(claim.weight)
                 claim.behind_guess = short_of_slots or (
                     short_of_rate and self._rates.admits_needed(claim.weight, without_guesses=True)
@@ -653,20 +590,19 @@ class Quota(Generic[H]):
         while self._returning:
             if (run := self._returning.pop()) in self._joining:
                 return run
-        if not (self._joining and self._rates.admits_run(self._pace(now), self.seats.total + 1)):
+        if not (self._joining and self._has_seat(slots, now)):
             return None
-        if not self._has_seat(slots):  # The seats of a crowded quota are all taken, and its calls take turns.
-            joining = self._joining.items() if self.teams.caps is not None else ()
-            return next((run for run, owner in joining if self.teams.is_modest(owner.team)), None)
         return max(self._joining, key=lambda run: self._standing(self._joining[run]))
 
     def _standing(self, owner: Owner) -> tuple[float, int]:
         """Return what is highest for the owner with the best right to a slot. A priority counts within its team."""
         return -self.teams.load(owner.team), owner.priority
 
-    def _has_seat(self, slots: float) -> bool:
+    def _has_seat(self, slots: float, now: float) -> bool:
         on_credit = min(self.limit.on_credit, self._speculative)
-        return not (self._speculative or self.limit.may_grow) or self._committed() < slots + on_credit
+        if (self._speculative or self.limit.may_grow) and self._committed() >= slots + on_credit:
+            return False
+        return self._rates.admits_run(self._pace(now), self.seats.total + 1)
 
     def _may_guess(self) -> bool:
         is_full = self.limit.guesses is not None and self._speculative >= self.limit.guesses
@@ -727,12 +663,6 @@ class Quota(Generic[H]):
         """Return how many new runs could sit in empty seats until calls end."""
         return self._turnover.credit(now, self._empty_seats())
 
-    def kept_from_batch(self, now: float) -> int:
-        """Return how many slots a batch leaves for other teams' needed calls, while its own end only in waves."""
-        if len(self.teams.weights) < 2 or not self.backlog or self._turnover.is_steady(now, self._empty_seats()):
-            return 0
-        return (self.limit.slots or 0) // _SLOTS_FOR_ONE_KEPT
-
     def swamped(self) -> list[Owner]:
         """Return those who have sure guesses waiting for over half of the slots, if that is for want of slots."""
         slots = self.limit.slots
@@ -741,7 +671,7 @@ class Quota(Generic[H]):
         return [owner for owner, count in self._sure.items() if count > slots // 2]
 
     def has_guesses_out(self) -> bool:
-        return self._speculative > 0 or any(self._owed.values())
+        return self._speculative > 0
 
     def charge_of(self, holder: H) -> Charge | None:
         """Return what a call that has started counts for under the limits by the minute."""
@@ -760,24 +690,16 @@ class Quota(Generic[H]):
         for team, calls in (needed + asking + guessing + hoping).items():
             firm = needed[team] + asking[team]
             if kind == "slots":
-                asks.append(Ask(team, firm, calls, firm + self._debt(team, asking[team], hoping[team]), calls))
+                asks.append(Ask(team, firm, calls, firm, calls))
             else:
                 waiting = asking[team], asking[team] + hoping[team]
                 asks.append(Ask(team, firm, calls, *(self.teams.appetite(team, kind, it * size) for it in waiting)))
         return tuple(asks)
 
-    def _debt(self, team: str, asking: int, hoping: int) -> int:
-        """Return how many guesses a team is owed, in flight or waiting, if so many of its calls wait."""
-        return len(self._owed[team]) + int(min(hoping, max(0, self.teams.owed(team) - asking)))
-
     def demand(self, now: float) -> Demand:
         self._advance_seats(now)
         scripts, waiting = self.seats.total + len(self._joining), map(self._next_of, (self._asking, self._hoping))
         oldest = next((self._claims[holder] for holder in self._asking), None)
-        owed = owed_out = sum(map(len, self._owed.values()))
-        if self.teams.caps is not None:
-            asking, hoping = self._asking.by_team()[1], self._hoping.by_team()[1]
-            owed = sum(self._debt(team, asking[team], hoping[team]) for team in {*hoping, *self._owed})
         displaced = sum(map(self.seats.needs, self._orphans.runs)) - self._orphans.seats_to_leave(now)
         return Demand(
             busy=self._busy,
@@ -787,11 +709,9 @@ class Quota(Generic[H]):
             seats=len(self.seats),
             empty_seats=self.seats.kept - self._needed,
             lent_seats=self.seats.lent_at_home,
-            guessing=self._speculative + owed_out,
+            guessing=self._speculative,
             guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
-            owed=owed,
-            owed_out=owed_out,
             lost=self._orphans.runs.total(),
             displaced=max(0, displaced),
             rates=self._rates_at(now).appetites(self._pace(now), scripts, *waiting) if self._has_rates() else {},

@@ -3,10 +3,6 @@
 At a gateway, the team that has least for its weight goes next. What it "has" is measured in whatever the quota last ran
 short of: slots, or one of its limits by the minute. A team that asks for nothing is never in line, so its share goes to
 the others. Between gateways, a team's weight is split as its calls are. journal/teams-shares.md has the figures.
-
-A quota is *crowded* when needed calls alone fill it, as a large batch's do. No guess could start then, so one team
-would cost all others their lookahead. Instead, a team is *owed* the slots of its share, for guesses too, and the teams
-that have borrowed beyond theirs give way.
 """
 
 from __future__ import annotations
@@ -22,7 +18,8 @@ K = TypeVar("K", bound=Hashable)
 
 _MEMORY_SECONDS = 15.0  # What a team has used fades by a factor of e in this time.
 _PAST_OVER_PRESENT = 3  # Slots are whole, so a part such as 2.5 can only be met on average.
-_MOST_NEEDED = 0.5  # A team whose needed calls take so much of its share keeps the rest for its seats.
+_RISING_SECONDS, _FADING_SECONDS = 4.0, 20.0  # A batch gives room back only as its runs end, so a pause counts little.
+_TRACE, _BURSTS = 0.05, 4
 _GROWTH = 2  # A team whose calls wait for a rate asks for this many times what it has lately got.
 
 
@@ -32,7 +29,7 @@ class Ask(NamedTuple):
     team: str
     needed_calls: int  # In flight or waiting.
     calls: int  # The same with its guesses.
-    needed: float  # In slots, with the guesses that it is owed, or in an amount a minute.
+    needed: float  # In slots, or in an amount a minute.
     wanted: float  # The same with its guesses.
 
 
@@ -70,21 +67,24 @@ def dues(
     return {gateway: round(part) for gateway, part in sums.items()}
 
 
-def caps_at(
-    gateway: str, total: int, asks: Mapping[str, Sequence[Ask]], weights: Mapping[str, float]
-) -> dict[str, int]:
-    """Return up to how many slots at one gateway each team may guess in a crowded quota, if it wants over its share."""
-    needed, wanted = Counter[str](), Counter[str]()
-    for ask in (ask for each in asks.values() for ask in each):
-        needed[ask.team] += ask.needed_calls
-        wanted[ask.team] += ask.calls
-    shares = fill(total, wanted, weights)
-    caps = {team: 0 for team in wanted if wanted[team] > min(shares[team], _MOST_NEEDED * total)}
-    for ask in asks[gateway]:
-        if ask.team in caps and needed[ask.team] < _MOST_NEEDED * shares[ask.team]:
-            part = (ask.calls - ask.needed_calls) / (wanted[ask.team] - needed[ask.team])
-            caps[ask.team] = ask.needed_calls + round(part * (shares[ask.team] - needed[ask.team]))
-    return caps
+class Guessers:
+    """How many slots each team's guesses have lately wanted, at all gateways."""
+
+    def __init__(self) -> None:
+        self._means: dict[str, float] = {}
+        self._at = -math.inf
+
+    def note(self, guesses: Mapping[str, int], now: float) -> None:
+        seconds, self._at = min(1.0, now - self._at), now
+        for team in {*self._means, *guesses}:
+            mean, count = self._means.pop(team, 0.0), guesses.get(team, 0)
+            mean = count + (mean - count) * math.exp(-seconds / (_RISING_SECONDS if count > mean else _FADING_SECONDS))
+            if count or mean > _TRACE:
+                self._means[team] = mean
+
+    def room(self) -> dict[str, float]:
+        """Return the slots to leave for each team that has guessed. They come in bursts, so that is over the mean."""
+        return {team: mean + _BURSTS * math.sqrt(mean) for team, mean in self._means.items()}
 
 
 class _Use:
@@ -109,7 +109,6 @@ class TeamUse:
 
     def __init__(self) -> None:
         self.weights: Mapping[str, float] = {}  # It is empty if the cluster has no teams.
-        self.caps: Mapping[str, int] | None = None  # From `caps_at`, while the quota is crowded.
         self._scarce_rate, self._scarce_until = "", -math.inf
         self.now = 0.0
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
@@ -117,16 +116,6 @@ class TeamUse:
     @property
     def is_short_of_rate(self) -> bool:
         return self.now < self._scarce_until
-
-    def owed(self, team: str) -> float:
-        """Return how many more slots a team is owed here, or below 0 how many too many it has."""
-        if self.caps is None or self.is_short_of_rate:
-            return -math.inf
-        return self.caps.get(team, math.inf) - self._uses[team].held
-
-    def is_modest(self, team: str) -> bool:
-        """Tell whether the quota is crowded, and all that this team wants fits in its share."""
-        return self.owed(team) == math.inf
 
     def note_short_of(self, kind: str) -> None:
         """Note that a needed call has to wait for this limit by the minute."""

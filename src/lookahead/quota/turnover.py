@@ -26,11 +26,6 @@ class Turnover:
         ended, empty = zip(*self._past, strict=True)
         return int(min(_TERM_SECONDS * min(ended), sum(empty) / _SECONDS))
 
-    def is_steady(self, now: float, empty_seats: int) -> bool:
-        """Tell whether a call has ended in each of the last few seconds."""
-        self._advance(now, empty_seats)
-        return all(ended for ended, _ in self._past)
-
     def _advance(self, now: float, empty_seats: int) -> None:
         for _ in range(min(_SECONDS, int(now) - self._second)):
             self._past.append((self._ended, empty_seats))

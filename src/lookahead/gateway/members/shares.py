@@ -7,7 +7,6 @@ gateway works out the same fair division from the demand that all of them report
 
 from __future__ import annotations
 
-import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -18,12 +17,11 @@ from lookahead.quota.machine import Demand, least_of
 from lookahead.quota.meter import MINUTE
 from lookahead.quota.peak import Peak
 from lookahead.quota.rates import Appetite
-from lookahead.quota.teams import Ask, caps_at, dues, split_weights
+from lookahead.quota.teams import Ask, Guessers, dues, split_weights
 from lookahead.store.members import Bid, Member, Want
 
 RECENT_SECONDS = 5.0
 SMALL_SHARE = 16  # Below this, one slot that idles until the next beat is a loss that shows.
-_CROWDED_SECONDS = 2.0  # A quota stays crowded for so long, since reports are late and runs pause between calls.
 _LEAST_RESERVE, _LEAST_PART = 8, 2  # So many slots of the reserve are never on credit, in all and at each gateway.
 _EMPTY_SEATS_FOR_ONE = 4  # Under a cancellable quota, so many empty seats do the work of one slot of the reserve.
 
@@ -62,10 +60,9 @@ def want_of(pool: Pool, demand: Demand) -> Want:
     scripts = demand.seats + demand.runs_waiting
     if pool.kind == "slots":
         seats = demand.needed + demand.empty_seats + demand.runs_waiting
-        guesses, guessing = seats + demand.guessing + demand.guesses_waiting, demand.guessing - demand.owed_out
-        needed, seats = needed + demand.owed, seats + demand.owed
-        want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, guessing, scripts)
-        want = want._replace(owed=demand.owed, lost=demand.lost, displaced=demand.displaced)
+        guesses = seats + demand.guessing + demand.guesses_waiting
+        want = Want(needed, seats, guesses, 0, waited, demand.longest_call, demand.busy, demand.guessing, scripts)
+        want = want._replace(lost=demand.lost, displaced=demand.displaced)
         recent = guesses + demand.lent_seats  # Where slots are to spare, no seat need be lent.
         want = want._replace(recent=recent, lent=demand.lent_seats)
         return want._replace(seated=seats - demand.runs_waiting, priorities=demand.priorities)
@@ -184,10 +181,7 @@ class Share:
         self.weights_here: dict[str, float] = {}  # Of the teams that have calls at this gateway.
         self.needed_by_team: Counter[str] = Counter()  # The needed calls at all gateways.
         self.busy_in_all = 0
-        self.has_queue = False  # Set this while the cluster has queued runs.
-        self.kept_from_batch = 0  # Set this as `Quota` says. It gives up none of so many free slots.
-        self.caps: dict[str, int] | None = None  # As in `TeamUse`.
-        self._crowded_until = -math.inf
+        self.guessers = Guessers()
         self._waits: list[float] = []  # Of the other gateways.
         self._said_waiting = False
         self._recent = Peak(RECENT_SECONDS)
@@ -215,7 +209,7 @@ class Share:
             wants = {boot: each._replace(scripts=1) for boot, each in wants.items()}
         firm, whole = divide(total, wants, reserve, self.teams)
         if self.teams:
-            self._note_teams(wants, total, now)
+            self._note_teams(wants, now)
         self._split_reserve(part_of(reserve, len(wants)), len(wants), is_calm=not failing)
         self.target = size = whole[self._boot]
         if self.pool.kind == "slots":
@@ -227,7 +221,6 @@ class Share:
                 size = min(size, max(self.target, total - sum(theirs)))
             self._goal = min(size, self.held)
             size = max(size, self._seats_to_keep([(other, live[other.boot]) for other in others if other.boot in live]))
-            size = max(size, want.busy + self.kept_from_batch if self.kept_from_batch else 0)
         # If the pool has just been made smaller, the shares may still add up to more than it.
         left = self.pool.total - sum(other.held.get(self.name, 0) for other in others)
         self.size = max(0, min(size, self.held, left))
@@ -245,18 +238,17 @@ class Share:
         self._on_credit = min(reserve, empty // _EMPTY_SEATS_FOR_ONE) + _credit_of(self.want, reserve, gateways)
         self._reserve = reserve - self._on_credit
 
-    def _note_teams(self, wants: Mapping[str, Want], total: int, now: float) -> None:
+    def _note_teams(self, wants: Mapping[str, Want], now: float) -> None:
         asks = _asks(wants)
         split = split_weights(asks, self.teams, with_guesses=not any(want.waited for want in wants.values()))
         self.weights_here = {team: weight for (boot, team), weight in split.items() if boot == self._boot}
         self.needed_by_team, self.busy_in_all = Counter(), sum(want.busy for want in wants.values())
+        guesses: Counter[str] = Counter()
         for ask in (ask for each in asks.values() for ask in each):
             self.needed_by_team[ask.team] += ask.needed_calls
-        # Queued runs would have the slots that owed guesses take, so those count for as long as there is a queue.
-        needed = sum(it.pending + it.owed * self.has_queue for it in wants.values())
-        if self.pool.kind == "slots" and needed > total >= 2 * len(wants) and len(self.teams) > 1:
-            self._crowded_until = now + _CROWDED_SECONDS
-        self.caps = caps_at(self._boot, total, asks, self.teams) if now < self._crowded_until else None
+            guesses[ask.team] += ask.calls - ask.needed_calls
+        if self.pool.kind == "slots":
+            self.guessers.note(guesses, now)
 
     def _reserve_for_moves(self, others: Sequence[Member], failing: Collection[str]) -> int:
         """Return how much to add to the reserve, so that the runs of failing gateways find free slots at the rest."""
@@ -333,10 +325,9 @@ def plan_quota(
     """Plan this gateway's shares of one quota, and give its gate its part of the limit. `teams` has their weights."""
     demand, part = gate.demand(), limit
     for share in shares:
-        want, share.teams, share.has_queue = want_of(share.pool, demand), teams, gate.quota.backlog.has_queue
+        want, share.teams = want_of(share.pool, demand), teams
         if share.pool.kind == "slots":
             want = want._replace(credit=gate.quota.credit(gate.now()))
-            share.kept_from_batch = gate.quota.kept_from_batch(gate.now())
         if teams:
             want = want._replace(teams=tuple(map(tuple, gate.quota.asks(share.pool.kind, gate.now()))))
         share.plan(want, others, now, failing)
@@ -344,7 +335,5 @@ def plan_quota(
         gate.quota.teams.weights = teams | share.weights_here
     gate.others_guess = any(share.others_guess for share in shares)
     hold = any(share.hold_guesses for share in shares)
-    caps = next((share.caps for share in shares if share.pool.kind == "slots"), None)
-    if (part, hold, caps) != (gate.quota.limit, gate.quota.hold_guesses, gate.quota.teams.caps):
-        gate.quota.teams.caps = caps
+    if (part, hold) != (gate.quota.limit, gate.quota.hold_guesses):
         gate.resize(part, hold)

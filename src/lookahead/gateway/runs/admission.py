@@ -4,6 +4,9 @@ A quota is full when needed calls, in flight or waiting, are a little more than 
 Guesses do not count, since they give way. A full quota still lets in the runs of whoever has less than a fair part
 of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
 
+No guess starts in a quota that seats fill, so one team's batch would cost all others their lookahead. While those have
+guesses, a batch starts only as many runs as leave them room, within their shares.
+
 A quota can also be full of sure guesses, as when its provider is slow. One more run of a program whose live runs have
 many of those waiting would only take slots from them. It stays queued, for part of the time that such runs gain.
 """
@@ -13,7 +16,7 @@ from __future__ import annotations
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from typing import NamedTuple
 
 from lookahead.core.quotas import base_of
@@ -22,6 +25,7 @@ from lookahead.gateway.members.shares import Share
 from lookahead.gateway.runs.places import Places
 from lookahead.gateway.runs.programs import Program, Programs
 from lookahead.quota.fairness import Owner
+from lookahead.quota.machine import Demand
 from lookahead.quota.teams import fill
 from lookahead.store.members import Want
 from lookahead.store.turns import Line, Turns
@@ -31,6 +35,8 @@ _LONG_WAIT_SECONDS = 2.0  # The provider, or a limit by the minute, is giving le
 _START_SECONDS = 3.0  # For so long, a new script that has not yet needed a quota is expected to.
 _PATIENCE = 0.5  # Of the seconds that a program's runs gain from lookahead.
 _FEWER = 0.8
+_BATCH = 32  # Queued runs of one line.
+_CALLING = 0.8  # Of the live runs. If fewer have a needed call, a seat for each would leave the quota idle.
 _UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gateway for their seats.
 
 
@@ -38,6 +44,7 @@ class Room(NamedTuple):
     runs: int  # That this gateway may add.
     slots: float  # Of the whole quota.
     owed: Mapping[str, int] = {}  # The runs that it may add even so, of each team whose calls do not fill its share.
+    for_batches: Mapping[str, int] = {}  # The most that it may add of each team's batches, whatever the others say.
 
 
 class _Starting(NamedTuple):
@@ -82,6 +89,7 @@ class Crowd:
 
     def __init__(self, room: Room, lines: Sequence[Line], weights: Mapping[str, float] | None = None) -> None:
         self._room, self._lines, self._owed = room.runs, set(lines), Counter(room.owed)
+        self._for_batches = dict(room.for_batches)
         by_team = defaultdict(list)
         for line in lines:
             by_team[line.team].append(line)
@@ -91,6 +99,8 @@ class Crowd:
         self._teams = {team: _Team(max(1, int(parts[team])), its) for team, its in by_team.items()}
 
     def admits(self, line: Line) -> bool:
+        if line in self._lines and line.queued >= _BATCH and self._for_batches.get(line.team, 1) <= 0:
+            return False
         if line not in self._lines or self._room > 0 or self._owed[line.team] > 0:
             return True
         team = self._teams[line.team]
@@ -100,6 +110,7 @@ class Crowd:
         if line in self._lines:
             self._room -= 1
             self._owed[line.team] -= 1
+            self._for_batches = {team: runs - 1 for team, runs in self._for_batches.items()}
             self._teams[line.team].add(line)
 
 
@@ -132,7 +143,7 @@ class Admission:
         weights = self._peers.weights
         crowds: list[Crowd | Places] = [
             Crowd(room, [line for line in lines if self.programs[line.program].may_need(quota)], weights)
-            for quota, room in self._rooms().items()
+            for quota, room in self._rooms(batches={it.team for it in lines if it.queued >= _BATCH}).items()
         ]
         crowds += [places] if places else []
         swamped = self._swamped()
@@ -161,7 +172,7 @@ class Admission:
         lead = self._peers.hub.store_lead
         return lead is not None and time.monotonic() + lead - line.oldest < _PATIENCE * self.programs[line.program].gain
 
-    def _rooms(self, one_by_one: bool = False) -> dict[str, Room]:
+    def _rooms(self, one_by_one: bool = False, batches: Collection[str] = ()) -> dict[str, Room]:
         """Each gateway takes only its part of what is free, unless it adds runs slowly enough for others to hear."""
         now = time.monotonic()
         self._starting = {run: each for run, each in self._starting.items() if each.until > now}
@@ -172,19 +183,19 @@ class Admission:
         for share in self._peers.shares:
             quota = share.pool.quota
             demand = self._peers.hub.gates[quota].demand()
+            wants = [other.wants[share.name] for other in others if share.name in other.wants]
+            reported = own.get(share.name, Want())
             if demand.oldest_wait > _LONG_WAIT_SECONDS:
                 runs = 0
             elif share.pool.kind == "slots":
-                wants = [other.wants[share.name] for other in others if share.name in other.wants]
                 # The others divide the same free part, so what this gateway has added since its beat is its own.
-                reported = own.get(share.name, Want()).pending
-                free = _OVERFILL * share.pool.total - reported - sum(it.pending for it in wants)
+                free = _OVERFILL * share.pool.total - reported.pending - sum(it.pending for it in wants)
                 starting = sum(
                     base_of(quota) not in each.needed and each.program.may_need(quota)
                     for each in self._starting.values()
                 )
                 pending = demand.needed + demand.waiting + max(starting, demand.runs_waiting)
-                runs = math.ceil(free / gateways) - (pending - reported)
+                runs = math.ceil(free / gateways) - (pending - reported.pending)
                 if one_by_one:
                     scripts = demand.seats + demand.runs_waiting + sum(it.scripts for it in wants)
                     runs = max(runs, share.pool.total - scripts)
@@ -192,9 +203,34 @@ class Admission:
                 runs = _UNSEATED - demand.runs_waiting
             if share.pool.kind == "slots":  # It comes before the quota's rates.
                 rooms[quota] = Room(runs, share.pool.total, {} if one_by_one else self._owed(share, gateways))
+                if batches:
+                    most = self._for_batches(share, demand, reported, wants, gateways, set(batches))
+                    rooms[quota] = rooms[quota]._replace(for_batches=most)
             else:
                 room = rooms.get(quota, Room(runs, math.inf))
                 rooms[quota] = room._replace(runs=min(runs, room.runs))
+        return rooms
+
+    def _for_batches(
+        self, share: Share, demand: Demand, reported: Want, others: Sequence[Want], gateways: int, teams: set[str]
+    ) -> dict[str, int]:
+        """Return how many runs this gateway may add of each team's batches, beside the guesses of the other teams."""
+        wants, total, needed = [reported, *others], share.pool.total, share.needed_by_team
+        starting = [each for each in self._starting.values() if base_of(share.pool.quota) not in each.needed]
+        seats = sum(it.seats for it in wants)
+        if sum(it.pending for it in wants) + len(starting) * gateways < _CALLING * seats > total / 2:
+            return {}
+        unjoined = sum(each.until == math.inf for each in starting)
+        added = demand.needed + demand.empty_seats + max(unjoined, demand.runs_waiting) - reported.seats
+        rooms, guesses = {}, share.guessers.room()
+        wanted = {team: needed[team] + guesses.get(team, 0) for team in {*needed, *guesses}}
+        for team in teams:
+            shares = fill(total, wanted | {team: total}, self._peers.weights)
+            # A team whose needed calls take much of the quota has a batch too.
+            guessers = [it for it in guesses if it != team and needed[it] < min(shares[it], total / 4)]
+            if for_guesses := sum(shares[it] - needed[it] for it in guessers):
+                free = total - share.pool.reserve - for_guesses - seats
+                rooms[team] = math.ceil(free / gateways / 2) - max(0, added)  # Half, since reports are late.
         return rooms
 
     def _owed(self, share: Share, gateways: int) -> dict[str, int]:
