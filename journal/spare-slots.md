@@ -42,21 +42,23 @@ At a load of 0.93, with credit, that gave 4.14 and 4.44, against 4.14 and 4.45 f
 
 No guess started while any needed call waited, and a batch keeps some waiting on purpose.
 
-| Option | Outcome |
-|---|---|
-| Admit so few of the batch's runs that room is left | Not built. Its runs last minutes, so a team that comes later gets nothing for as long. And the batch would lose the reserve's 4% to 7%. |
-| Always divide slots by weight, guesses included | Not built. 400 chains on 600 slots would slow by a third for another team's guesses, though nobody had to wait. |
-| The same, only while needed calls alone fill the quota | Kept. The fourth promise now says so. Such waits count as waits for quota, not as waits behind guesses. |
+Here five teams submit 1.5 runs a second in all, beside a batch at 600 slots. Such a run takes 4.3 s alone.
 
-What went wrong on the way:
+| Option | Their median run | Slots in use | Outcome |
+|---|---|---|---|
+| Before | 38 s | 598 | |
+| While needed calls fill the quota, a team's guesses get its share before the batch's needed calls | 4.4 s | 596 | Built, and taken back: it breaks the fourth promise. On a cluster, `big_batch.py light` gave 8.8 s for 8.5 s alone, and first calls within 2.07 s. |
+| Admit less of the batch, leaving the others' peak of two minutes | 4.9 s | 562 | One burst would keep half of the quota from a batch of chains for minutes. |
+| The same, leaving their mean of 20 s and three roots of it | 5.5 s, and 7.6 s as it lands | 564 | Too tight at 200 slots: 30 s. |
+| **The same, with a mean that rises in 4 s, and four roots** | 4.8 s | 560 | Kept. |
 
-- The state flickered as a batch landed, since seated runs take a moment to call. Under a cancellable quota, up to 205 calls then waited behind guesses. It now lasts 2 s, and none does.
-- Admission at first left room for the other teams' guesses. That gained nothing, and was taken out.
-- Runs that waited for seats counted nowhere, and a gateway took its part of the same free room several times between beats. Both now count: 779 live runs for 1,728.
-- Calls that start together end together, so a team's first call waited 27 s beside a batch of 30 s calls, and 2.1 s on a cluster. A batch now leaves 2% of the slots while no calls end steadily.
+**The batch misses 1.05 times its floor while other teams guess:** 560 of 600 slots is 1.07. Guesses can start only while the reserve is free, so that idles. With no other team's guesses, it fills the quota as before.
+**A team that comes after the batch** runs in order for about 130 s, which is as long as the batch's runs last, and then takes 5 s. Both are the price of the promise.
 
-With 600 slots, a light team's run takes 4.4 s, as alone, where it took 38 s. The quota stays 99.3% full, against 99.7%. With only 60 slots, a batch of ten minutes goes from 1.045 to 1.05 or 1.07 times its floor, since slots idle on their way between gateways.
-On a cluster (`big_batch.py light`, one run on shared cores, before the last change above), such a run took 8.8 s against 8.5 s alone, and 37 s before. First calls came after 0.27 s in the median, and 2.07 s at worst.
+What else we found:
+
+- Runs that waited for seats counted nowhere, and a gateway took its part of the same free room several times between beats. Both now count: about 750 live runs for 1,728.
+- Calls that start together end together, so a team's first call waited 27 s beside a batch of 30 s calls. Keeping 2% of the slots from the batch cured that, but the batch's calls then waited while guesses were out. It was taken back.
 
 ## Lost runners
 
@@ -66,6 +68,9 @@ Lost calls' slots counted in no gateway's demand, and resumed runs lined up besi
 |---|---|---|
 | Before | 4.3 s, 6.7 s | 4.1 s, 6.7 s |
 | Now | 0 s, 0.5 s | 9.4 s, 13.9 s |
+
+On a cluster with 400 of 600 runs frozen at 1,000 slots (one run on shared cores, with sessions still at gateways), the survivors' worst delay was 0.1 s in the median. But 15 of 200 passed 2 s, the worst 3.1 s.
+The lost runs waited 36 s, and up to 743 slots idled until about 44 s.
 
 Keeping every survivor's seat empty was not built: one that sleeps would keep a resumed run out for a minute. So a seat is left for 2 s after each call.
 

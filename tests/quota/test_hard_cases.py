@@ -57,13 +57,13 @@ def test_of_two_programs_the_run_with_fewer_guesses_waiting_goes_first():
     assert [program for program, _ in started(quota.step(0))] == ["narrow"] * 3 + ["wide"]
 
 
-async def beside_a_batch(cancellable, seed, batch_at, light_at, seconds):
+async def beside_a_batch(cancellable, seed, batch_at, light_at, seconds, row=ROW):
     """Return the cluster, and the runs of a team that submits one now and then."""
     cluster = Cluster(200, 2, cancellable, TEAMS, seed, gap=0.1)
     arriving = asyncio.create_task(later(light_at, lambda: cluster.arrive(0.5, [SMALL], seconds, "light")))
     await asyncio.sleep(batch_at)
     for _ in range(1000):
-        cluster.submit(ROW, "batch", is_batch=True)
+        cluster.submit(row, "batch", is_batch=True)
     await cluster.finish(runs := await arriving)
     return cluster, runs
 
@@ -80,6 +80,17 @@ def test_a_team_that_comes_after_a_batch_looks_ahead_once_runs_of_that_have_ende
     cluster, runs = run_virtually(beside_a_batch(False, 0, batch_at=1, light_at=15, seconds=150))
     assert max(look.live for look in cluster.looks[:60]) < 1.5 * 200 and cluster.looks[59].busy == 200
     assert median(run.took for run in runs[:5]) > 30 and median(run.took for run in runs[-15:]) < 7
+
+
+@pytest.mark.xfail(reason="its guesses would keep the batch's needed calls waiting", strict=True)
+def test_a_team_that_comes_after_a_batch_looks_ahead_at_once():
+    _, runs = run_virtually(beside_a_batch(False, 0, batch_at=1, light_at=10, seconds=5))
+    assert median(run.took for run in runs) < 7
+
+
+def test_a_batch_that_mostly_does_other_work_still_fills_the_quota():
+    cluster, _ = run_virtually(beside_a_batch(False, 0, 10, 1, 60, Shape("slow", 30, other_seconds=10)))
+    assert fmean(look.busy for look in cluster.looks[200:]) > 0.95 * 200
 
 
 @pytest.mark.parametrize(("gateways", "seed"), [(1, 0), (3, 1)])

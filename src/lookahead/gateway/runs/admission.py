@@ -36,7 +36,7 @@ _START_SECONDS = 3.0  # For so long, a new script that has not yet needed a quot
 _PATIENCE = 0.5  # Of the seconds that a program's runs gain from lookahead.
 _FEWER = 0.8
 _BATCH = 32  # Queued runs of one line.
-_CALLING = 0.8  # Of the live runs. If fewer have a needed call, a seat for each would leave the quota idle.
+_CALLING, _QUIET_SECONDS = 0.8, 15.0  # If fewer of the live runs have a call for so long, their seats waste the quota.
 _UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gateway for their seats.
 
 
@@ -119,6 +119,7 @@ class Admission:
         self._peers, self._boot, self._turns = peers, boot, Turns()
         self.programs = Programs()
         self._starting: dict[object, _Starting] = {}  # Runs whose demand the quotas may not show yet.
+        self._quiet_since: dict[str, float] = {}  # By pool, while too few of its runs have a call.
 
     def expect(self, run: object, program: Program, team: str = "") -> None:
         self._starting[run] = _Starting(program, team)
@@ -218,7 +219,9 @@ class Admission:
         wants, total, needed = [reported, *others], share.pool.total, share.needed_by_team
         starting = [each for each in self._starting.values() if base_of(share.pool.quota) not in each.needed]
         seats = sum(it.seats for it in wants)
-        if sum(it.pending for it in wants) + len(starting) * gateways < _CALLING * seats > total / 2:
+        if seats < total / 2 or sum(it.pending for it in wants) >= _CALLING * seats:
+            self._quiet_since.pop(share.name, None)
+        elif time.monotonic() > self._quiet_since.setdefault(share.name, time.monotonic()) + _QUIET_SECONDS:
             return {}
         unjoined = sum(each.until == math.inf for each in starting)
         added = demand.needed + demand.empty_seats + max(unjoined, demand.runs_waiting) - reported.seats
