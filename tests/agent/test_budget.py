@@ -85,9 +85,11 @@ def test_the_shadow_of_a_known_chain_stops_but_for_a_look_from_each_new_line(mac
     while budget.rest() < 3600:
         budget.passed(0.05, has_found=False)
         passes += 1
-    assert passes == 4 and budget.is_on_chain() and not budget.allows_trial() and budget.was_chain()
-    budget.line = "script.py:9"
+    assert passes == 4 and budget.is_on_chain() and not budget.allows_trial()
+    budget.reached("script.py:9")
     assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
+    budget.reached("script.py:9")
+    assert budget.rest() > 3600
 
 
 def test_a_known_chain_that_gains_after_all_is_no_chain(machine):
@@ -97,8 +99,15 @@ def test_a_known_chain_that_gains_after_all_is_no_chain(machine):
     assert budget.rest() < CALL_SECONDS and budget.allows_trial() and budget.was_chain() is False
 
 
-def test_a_shadow_that_had_no_core_does_not_make_a_program_a_chain(machine):
-    budget = budget_with(machine, 0)
+@pytest.mark.parametrize(
+    ("calls", "hits", "demand", "verdict"), [(20, 1, 0, True), (20, 5, 0, False), (5, 0, 0, None), (20, 0, 20, None)]
+)
+def test_only_a_long_run_with_cores_and_few_hits_shows_a_chain(machine, calls, hits, demand, verdict):
+    guesses, machine.demand = Guesses(lambda plan: None), demand
+    guesses.recipes["d"], budget = Request("GET", "http://127.0.0.1/", (), b""), Budget(guesses, lambda: machine.demand)
+    for number in range(calls):
+        if number < hits:
+            guesses.sure(f"d.0.0.{number}", MODEL)
+        guesses.needed(f"d.0.0.{number}", MODEL)
     budget.passed(0.05, has_found=False)
-    machine.demand = 20
-    assert budget.is_outbid() and budget.was_chain() is None
+    assert budget.is_outbid() == bool(demand) and budget.was_chain() is verdict
