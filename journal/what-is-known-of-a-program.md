@@ -28,4 +28,8 @@ are saved at once. A run waits for a read only if its gateway has no recent news
 ## Chains
 An experiment stopped every shadow for good once it had spent 0.4 s and saved nothing. That took a chain's shadow from 2.4 to 0.7 s of CPU, and its memory from 87 to 39 MB.
 But a script that plans for a few calls and then fans out through the same helper looks just like that. So the rule now needs the word of three earlier runs of at least 16 calls, and counts passes,
-not seconds. Every sixteenth run looks in full. It was not timed again in this form.
+not seconds. Every sixteenth run looks in full.
+
+Its first form was worse than no rule: 17 and 29 snapshots, and 3.2 and 5.2 s of CPU against 2.8 and 3.3 s. A line whose calls ended before any pass stayed new, so each visit took a snapshot.
+With one look for each line, two runs of `react_chain` on a cluster took 0.8 and 1.2 s in the shadow, beside two with no history that took 2.7 and 3.0 s.
+A run whose shadow was outbid for cores shows nothing, so on crowded runners the proof comes slowly.
