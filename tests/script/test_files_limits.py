@@ -67,7 +67,7 @@ def test_nor_is_one_that_comes_during_the_write_in_which_the_run_is_killed(attem
 file = open("out", "a")
 tool(note)(1), file.write("yes\\n")
 def rival(frame, event, function):
-    if event == "c_call" and function.__qualname__ == "FileIO.write":
+    if event == "call" and frame.f_code.co_qualname == "RawWrites.write":
         die("echo yes >> out")
 sys.setprofile(rival), file.flush()
 """
