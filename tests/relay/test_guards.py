@@ -7,6 +7,7 @@ from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from support.virtual import run_virtually
 from support.waiting import until
 
 from lookahead.core import channel, config, machine
@@ -20,8 +21,11 @@ from lookahead.core.relaying import (
     Connected,
     Direction,
     Dropped,
+    Linked,
+    RelayAddress,
     RelayBeat,
     RelayHello,
+    RelayRoll,
     RunnerHello,
     Throb,
 )
@@ -30,6 +34,7 @@ from lookahead.gateway.members.relays import Relays
 from lookahead.relay.depot import Depot
 from lookahead.relay.setup import setup_from
 from lookahead.relay.tally import Tally
+from lookahead.runner.relays import RelayLinks
 from lookahead.upstream.client import Upstream
 
 pytestmark = pytest.mark.quick
@@ -168,3 +173,27 @@ def test_a_tally_takes_each_number_once_in_any_order():
     assert [tally.take(number) for number in (3, 1, 3, 2, 1, 0, 1 << 40)] == [True, True, False, True] + [False] * 3
     tally.leave(1)
     assert [tally.is_unsent(number) for number in (1, 2, 3, 1 << 40)] == [False, True, True, False]
+
+
+def test_a_runner_uses_a_spare_only_while_it_can_reach_no_relay_node():
+    async def connect(address):
+        if address.name in firewalled:
+            raise ConnectionRefusedError
+        end = Mock(closed=asyncio.get_running_loop().create_future(), heard=0.0)
+        end.start.side_effect = lambda hear: end.start.call_count > 1 or hear(Linked("boot", "link", False))
+        return end
+
+    async def scenario():
+        node, spare = (RelayAddress(name, "boot", "", 1, "", (), "", "") for name in ("relay1", "gateway1"))
+        links = RelayLinks(lambda: RUNNER, connect)
+        links.hear("gateway1", RelayRoll((node,), (spare,)))
+        serving = asyncio.create_task(links.serve())
+        await links.await_link()
+        first = links.choose()
+        firewalled.clear()
+        await asyncio.sleep(30)
+        serving.cancel()
+        return first.address.name, links.choose(first).address.name
+
+    firewalled = {"relay1"}
+    assert run_virtually(scenario()) == ("gateway1", "relay1")

@@ -198,6 +198,7 @@ class RelayBeat(NamedTuple):
     loose: tuple[LooseCall, ...]  # Only in the beat to one gateway.
     counters: dict[str, int]
     tokens: tuple[str, ...] = ()  # Now and then: those with which its runners have joined. Answered by `Ban`s.
+    finishing: tuple[str, ...] = ()  # The runs whose loose side effects are still at their servers.
 
 
 @record
@@ -264,6 +265,7 @@ class RelayRoll(NamedTuple):
     """The relays that this gateway hears. It is sent once the runner is admitted, and whenever it changes."""
 
     relays: tuple[RelayAddress, ...]
+    spares: tuple[RelayAddress, ...] = ()  # Those inside gateways, for a runner that can reach none of the others.
 
 
 @record

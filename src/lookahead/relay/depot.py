@@ -211,6 +211,9 @@ class Depot:
         due = (trip for trip in due if trip.is_over or trip.is_effect)
         return tuple(LooseCall(*it.script, it.key, it.link.name, it.number, it.creditor) for it in due)
 
+    def finishing(self) -> tuple[str, ...]:
+        return tuple({trip.script[0] for trip in self._loose if trip.is_effect and not trip.is_over})
+
     def collect(self, asked: Collect, answer: Callable[[Collected], None]) -> None:
         trip = self._trips.get((asked.link, asked.number))
         if trip is None or trip.script[0] != asked.run:

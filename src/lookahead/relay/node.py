@@ -113,7 +113,8 @@ class Relay:
         return tuple(tokens)
 
     def _state(self) -> RelayBeat:
-        return RelayBeat(self.depot.is_draining, self.depot.flying, (), dict(self.depot.counters))
+        depot = self.depot
+        return RelayBeat(depot.is_draining, depot.flying, (), dict(depot.counters), finishing=depot.finishing())
 
     async def _call(self, name: str) -> None:
         is_reported = False

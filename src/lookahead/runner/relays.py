@@ -149,12 +149,16 @@ class RelayLinks:
         """Return the relays to call: those of this machine first, then by a hash that differs for each runner."""
         now, name = asyncio.get_running_loop().time(), self._identity().name
         listed = dict.fromkeys(address for roll in self._rolls.values() for address in roll.relays)
+        if listed and all(self._rests.get(address, (0.0, 0.0))[1] >= _REST_SECONDS[1] for address in listed):
+            listed |= dict.fromkeys(address for roll in self._rolls.values() for address in roll.spares)
         self._rests = {address: rest for address, rest in self._rests.items() if address in listed}
 
         def rank(it: RelayAddress) -> tuple[bool, bytes]:
             return it.machine != machine.identity(), hashlib.sha256(f"{name} {it.name}".encode()).digest()
 
-        return sorted((it for it in listed if self._rests.get(it, (0.0, 0.0))[0] <= now), key=rank)[:LINKS]
+        due = sorted((it for it in listed if self._rests.get(it, (0.0, 0.0))[0] <= now), key=rank)
+        failing, sound = [it for it in due if it in self._rests], [it for it in due if it not in self._rests]
+        return sound[:LINKS] + failing[:LINKS]
 
     async def _pulse(self) -> None:
         while True:
@@ -179,7 +183,7 @@ class RelayLinks:
         else:
             self._rests.pop(address, None)
             self._links[address] = link
-            self._has_link.set()
+            self._has_news.set()
             try:
                 await asyncio.shield(link.channel.closed)
             finally:

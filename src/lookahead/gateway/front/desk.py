@@ -166,7 +166,9 @@ class Desk:
         raise Conflict(f"run {run} still has a call in flight, or its gateway is silent: delete it when that is over")
 
     def _stopping(self) -> set[str]:
-        return {run for member in self._peers.members if member.state != "dead" for run in member.report.finishing}
+        finishing = [member.report.finishing for member in self._peers.members if member.state != "dead"]
+        finishing += (relay.beat.finishing for relay in self.relays.by_name.values())
+        return {run for runs in (*finishing, *(runner.finishing for runner in self._fleet.runners)) for run in runs}
 
     async def place(self, run: str) -> int | None:
         return await self._queue.place(run)

@@ -68,7 +68,7 @@ class Relays:
         self._heard_at: dict[str, float] = {}  # By boot, of the relays that are not connected.
         self.spares_after = 0.0  # Seconds with no relay node, after which runners use those inside gateways.
         self._had_nodes_at = self._loop.time()
-        self._called: list[RelayHello] = []  # Those that runners have been told of.
+        self._called: tuple[list[RelayHello], list[RelayHello]] = [], []  # As in the last `RelayRoll`.
         self._questions = itertools.count()
 
     def greet(self, channel: Channel, hello: RelayHello) -> None:
@@ -93,7 +93,7 @@ class Relays:
             return RelayAddress(it.name, it.boot, *it.address, key, it.process, it.disk, it.machine)
 
         if runner.mark:
-            runner.send(RelayRoll(tuple(map(address_of, self._called))))
+            runner.send(RelayRoll(*(tuple(map(address_of, hellos)) for hellos in self._called)))
 
     async def watch(self) -> None:
         """Silence is counted in checks, so the time that this gateway is itself held up is not blamed on relays."""
@@ -194,10 +194,10 @@ class Relays:
         live = [relay.hello for relay in self.by_name.values() if relay.state == "live"]
         if nodes := [hello for hello in live if hello.secret]:
             self._had_nodes_at = self._loop.time()
-        if nodes or self._loop.time() < self._had_nodes_at + self.spares_after:
-            live = nodes
-        if live != self._called:
-            self._called = live
+        spares = [hello for hello in live if not hello.secret]
+        awaits_nodes = nodes or self._loop.time() < self._had_nodes_at + self.spares_after
+        if (roll := (nodes, spares) if awaits_nodes else (spares, [])) != self._called:
+            self._called = roll
             for runner in self._runners():
                 self.introduce(runner)
 
