@@ -21,11 +21,11 @@ BUGS = {
         "calls/recorder.py",
         "class Recorder:",
         "def _at_once(save):\n"
-        "    def part(self, part, effect, whole, then, *rest, **more):\n"
-        "        save(self, part, effect, whole, None, *rest, **more)\n"
+        "    def parts(self, parts, effect, then, *rest, **more):\n"
+        "        save(self, parts, effect, None, *rest, **more)\n"
         "        then and asyncio.get_running_loop().call_soon(then)\n"
-        "    return part\n\n"
-        "@lambda cls: setattr(cls, 'part', _at_once(cls.part)) or cls\n"
+        "    return parts\n\n"
+        "@lambda cls: setattr(cls, 'parts', _at_once(cls.parts)) or cls\n"
         "class Recorder:",
         USURPED,
         "saved",
