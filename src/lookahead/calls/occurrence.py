@@ -348,6 +348,8 @@ class Occurrence(Question[Flight]):
             span = self.flight.span("unused" if is_early else _fate_of(self.flight), self.needed_at)
         then = partial(self._note_saved, parts[-1].number + 1, is_early)
         self._session.recorder.parts(parts, self.effect, then, span, is_awaited)
+        if span:  # The word that its try has ended is still in the line's buffer, and one frame can carry both.
+            self._session.recorder.send_now()
 
     def _note_saved(self, count: int, is_early: bool) -> None:
         self.handle(Saved(count, is_early, is_made=bool(self.flight and not self.flight.by_node)))
