@@ -13,8 +13,10 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Incremental passes](incremental-passes.md)
 - [Programs and scripts that the engineers had not read](kept-back-programs.md)
 - [Lanes, polls and sleeps](lanes-and-waits.md)
+- [Guesses at long odds, and the limits that held back likely ones](long-odds.md)
 - [What a pass costs](passes.md)
 - [The price of a core](price-of-a-core.md)
+- [Looking ahead in program order](program-order.md)
 - [Sleeps, waits and writes to a URL](sleeps-and-waits.md)
 
 ## `bench`
@@ -27,18 +29,21 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [How runs are measured](measuring.md)
 - [Loads on the realistic profile, and four times the load](realistic-loads.md)
 - [Figures for the release](release-figures.md)
+- [Carrying the load](scale.md)
 - [Timings of single scripts, as published at `a2847cd`](speed-figures.md)
 - [Where the time goes at 9f26cc19](where-the-time-goes.md)
 
 ## `calls`
 
+- [A call as a state machine](a-call-as-a-state-machine.md)
+- [A stream is saved once](a-stream-saved-once.md)
 - [Busy pages, and side effects beside guesses](busy-pages.md)
 - [Charging each call once, for what its server stated](charging-once.md)
 - [Guesses at a real provider](congestion.md)
 - [What no quota can promise](limits-of-quotas.md)
 - [One account of guesses](one-account-of-guesses.md)
-- [Looking ahead in program order](program-order.md)
 - [Refusals, pauses and the bill](refusals-and-bills.md)
+- [A try asks its gateway for a slot](slots-over-a-line.md)
 - [Guesses whose answers a provider stores](stored-guesses.md)
 - [Who sends a cluster's calls](who-sends-calls.md)
 
@@ -50,13 +55,13 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `cli`
 
-- [Trying the product as its users would](operating.md)
 - [The start-up of `submit`](submit-start-up.md)
 - [What is built without a library, and why](without-a-library.md)
 
 ## `client`
 
 - [Batches](batches.md)
+- [Comparing a command's environment](command-environment.md)
 - [Input that was misread or left behind](input-left-behind.md)
 - [Projects as they are](projects.md)
 - [A retry proves, or parks](retry-proves-or-parks.md)
@@ -82,7 +87,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Attempts at the early calls' open bugs](early-calls-still-open.md)
 - [Encrypting records whole](encrypted-records.md)
 - [A model call waits only for what could have changed its model](harmless-commands.md)
-- [Commands, MCP tools and gRPC methods get marks, and an idle child holds nothing back](marks-for-other-tools.md)
 - [Model calls wait for changes to their own server](model-eras.md)
 - [Runners that join](runners-that-join.md)
 - [What looks like a hole, and why it stays](security-limits.md)
@@ -104,9 +108,10 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Overload only queues](overload-only-queues.md)
 - [Who owns a run](ownership.md)
 - [The target load on many machines](proof-on-many-machines.md)
-- [Carrying the load](scale.md)
+- [Sessions at runners](sessions-at-runners.md)
 - [Sharing a quota between gateways](shares.md)
 - [A move that nothing forces must not park a run](tryouts.md)
+- [What is known of a program](what-is-known-of-a-program.md)
 
 ## `local`
 
@@ -128,6 +133,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Counting rates as providers do](rates.md)
 - [Lending seats, and the tail of a batch](seats.md)
 - [How long a slot lasts](slots.md)
+- [A quota's hard cases](spare-slots.md)
 - [Teams' shares and budgets](teams-shares.md)
 
 ## `record`
@@ -138,7 +144,12 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [One commit for an answer](one-commit-for-an-answer.md)
 - [One record, with names](one-record.md)
 - [What replay did with a tool's body](replay-by-skipping.md)
+- [Replayed output](replayed-output.md)
 - [Retrying without paying again](retry.md)
+
+## `relay`
+
+- [Relays: sending what must outlive a runner](relays.md)
 
 ## `report`
 
@@ -151,9 +162,9 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `runner`
 
-- [Comparing a command's environment](command-environment.md)
 - [What a cluster run's commands change outside its folder](commands-elsewhere.md)
 - [Keeping scripts from the cluster's secret](hiding-the-secret.md)
+- [Trying the product as its users would](operating.md)
 - [Commands are rehearsed when a mark asks for it](rehearsals.md)
 - [Many scripts that restart at once](restart-storms.md)
 - [What a script costs a runner](runner-costs.md)
@@ -187,12 +198,12 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Timers that the runtime's own work used up](lateness-and-library-deadlines.md)
 - [Logs are appends like any other](logs-are-appends.md)
 - [A lookup waits for a file unless nobody has read it](lookups-and-files.md)
+- [Commands, MCP tools and gRPC methods get marks, and an idle child holds nothing back](marks-for-other-tools.md)
 - [One engine for every step](one-step-engine.md)
 - [The order of threads and tasks](order-of-threads.md)
 - [The tests on Python 3.12 and 3.13](other-pythons.md)
 - [Changing files only with proof](proof-before-change.md)
 - [Repeatable clocks and randomness](repeatable-inputs.md)
-- [Replayed output](replayed-output.md)
 - [Resuming by running every body again](rerun.md)
 - [When a command of an idempotent tool may run again](restarting-commands.md)
 - [Attempts at the resume bugs that are still open](resumes-still-open.md)
