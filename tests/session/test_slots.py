@@ -102,6 +102,7 @@ class Relay:
 
     async def ended(self, relay, name):
         await asyncio.wait([self.tries[name]])
+        return not self.tries[name].cancelled()
 
 
 def test_a_call_that_goes_well_costs_one_ask_one_grant_and_one_end():
@@ -209,6 +210,26 @@ def test_a_dead_runners_slot_is_free_at_once_only_if_its_server_stops(is_cancell
         return busy(fleet.hubs[0])
 
     assert play(scenario, Provider(latency=(20, 20)), Limit(4, cancellable=is_cancellable)) == held
+
+
+@pytest.mark.parametrize("is_cancellable", [False, True])
+@pytest.mark.parametrize("relay_dies", [False, True])
+def test_a_relays_word_frees_a_dead_runners_slot_only_if_its_server_has_stopped(relay_dies, is_cancellable):
+    async def scenario(fleet):
+        script, [hub], held = (relay := Relay(fleet)).serve(fleet.script("run")), fleet.hubs, []
+        script.session.receive(Need("key", CALL, script._request("key")._replace(body=b'{"stream": true}')))
+        await asyncio.sleep(1)
+        script.connection.cut(is_dead=True)
+        [sending] = relay.tries.values()
+        if relay_dies:
+            sending.cancel()
+        for seconds in 1, 10, 25:
+            await asyncio.sleep(seconds)
+            held.append(busy(hub))
+        return held
+
+    held = play(scenario, Provider(latency=(10, 10)), Limit(4, cancellable=is_cancellable))
+    assert held == ([1, 0, 0] if not relay_dies else [0, 0, 0] if is_cancellable else [1, 1, 0])
 
 
 @pytest.mark.parametrize(("pause", "hears_of_it"), [(5, True), (60, True), (60, False)])

@@ -411,7 +411,11 @@ class Claim:
     @property
     def ends_with_runner(self) -> bool:
         """Whether its server stops working on it when its runner dies."""
-        return not (self.ask.relay or self._gate.quota.drains)
+        return not (self.ask.relay or self.outlasts_hang_up)
+
+    @property
+    def outlasts_hang_up(self) -> bool:
+        return self._gate.quota.drains
 
     @property
     def longest_seconds(self) -> float:

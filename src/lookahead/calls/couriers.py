@@ -1,7 +1,7 @@
 """The links on which this gateway has given out slots, and what becomes of those slots when a link is lost.
 
 A slot is free only once its try is known to have ended. If the link is lost, the runner is asked again when it is back,
-and a relay at once. If neither answers, the try counts until it must have ended. See `core.orders`.
+and a relay at once. If neither knows, the try counts until it must have ended. See `core.orders`.
 """
 
 from __future__ import annotations
@@ -23,7 +23,7 @@ class Relays(Protocol):
 
     async def hang_up(self, relay: str, name: str) -> None: ...
     def hears(self, relay: str) -> bool: ...
-    async def ended(self, relay: str, name: str) -> None: ...
+    async def ended(self, relay: str, name: str) -> bool: ...
 
 
 class Carried(Protocol):
@@ -42,6 +42,8 @@ class Carried(Protocol):
     def has_slot(self) -> bool: ...
     @property
     def ends_with_runner(self) -> bool: ...
+    @property
+    def outlasts_hang_up(self) -> bool: ...
     @property
     def longest_seconds(self) -> float: ...
     def preempt(self) -> None: ...
@@ -150,7 +152,9 @@ class Couriers:
         assert self.relays
         try:
             async with asyncio.timeout(longest - claim.age):
-                await self.relays.ended(claim.relay, claim.name)
+                has_seen_end = await self.relays.ended(claim.relay, claim.name)
+            if claim.outlasts_hang_up and not has_seen_end:  # Its relay has died or hung up, and its server works on.
+                await asyncio.sleep(longest - claim.age)
         except TimeoutError:
             await self.relays.hang_up(claim.relay, claim.name)
         claim.write_off()

@@ -72,7 +72,7 @@ class Depot:
         self._tallies: dict[str, Tally] = {}  # By link, with those that ended the longest ago first.
         self._trips: dict[tuple[str, int], Trip] = {}  # By link and number.
         self._loose: dict[Trip, None] = {}
-        self._flying: dict[str, Trip] = {}  # By the try's name.
+        self._named: dict[str, Trip] = {}  # By the try's name.
         self._refused: dict[str, float] = {}  # Names that came too late, with the oldest first.
         self._unlinked: dict[Script, float] = {}  # Scripts whose link has ended, and when.
         self._banned: set[str] = set()
@@ -158,7 +158,7 @@ class Depot:
             order = order._replace(request=request.confined_to(self.opened or ""))
         trip = link.trips[number] = self._trips[link.name, number] = Trip(link, order, self._upstream, self._landed)
         if trip.name:
-            self._flying[trip.name] = trip
+            self._named[trip.name] = trip
         self.counters["side_effects" if trip.is_effect else "reads"] += 1
 
     def _steer(self, trip: Trip, direction: Direction) -> None:
@@ -234,12 +234,12 @@ class Depot:
         answer(Collected(asked.question, trip.state, parts, origin_of(trip.shape)))
 
     def await_end(self, asked: AwaitEnd, answer: Callable[[Collected], None]) -> None:
-        if (trip := self._flying.get(asked.name)) is None:
+        if (trip := self._named.get(asked.name)) is None:
             self._refused[asked.name] = self._loop.time()
             return answer(Collected(asked.question, relaying.LOST))
         if asked.hang_up and trip.is_early and not trip.creditor:
             trip.stop()
-        trip.task.add_done_callback(lambda _: answer(Collected(asked.question, relaying.LOST)))
+        trip.task.add_done_callback(lambda _: answer(Collected(asked.question, trip.state)))
 
     async def _delete(self, trip: Trip, question: int, answer: Callable[[Collected], None]) -> None:
         self._forget(trip)
@@ -298,9 +298,9 @@ class Depot:
             self._landed(trip)
 
     def _landed(self, trip: Trip) -> None:
-        if self._flying.get(trip.name) is trip:
-            del self._flying[trip.name]
         if not trip.is_kept:
+            if self._named.get(trip.name) is trip:
+                del self._named[trip.name]
             self._unfollow(trip)
             self._loose.pop(trip, None)
             self._trips.pop((trip.link.name, trip.number), None)

@@ -134,17 +134,18 @@ class Relays:
         """Have a relay hang up on the guess with this name, and return once it has no such try, or is dead."""
         await self._await_end(relay, AwaitEnd(0, name, True))
 
-    async def ended(self, relay: str, name: str) -> None:
-        """Return once a relay has no try with this name at its server, or is dead."""
-        await self._await_end(relay, AwaitEnd(0, name, False))
+    async def ended(self, relay: str, name: str) -> bool:
+        """Wait until a relay has no try with this name, or is dead. Tell whether the server is known to be done too."""
+        return await self._await_end(relay, AwaitEnd(0, name, False)) != relaying.LOST
 
-    async def _await_end(self, name: str, question: AwaitEnd) -> None:
+    async def _await_end(self, name: str, question: AwaitEnd) -> str:
         while name != relaying.NO_RELAY:
-            if (relay := self.by_name.get(name)) and await self._ask(relay, question):
-                return
+            if (relay := self.by_name.get(name)) and (answer := await self._ask(relay, question)):
+                return answer.state
             if name not in self.by_name and (hello := self._latest.get(name)) and _is_seen_dead(hello.process):
-                return
+                return relaying.LOST
             await asyncio.sleep(PULSE_SECONDS / 2)
+        return relaying.UNSENT
 
     def _ask(self, relay: Relay, question: Collect | AwaitEnd) -> asyncio.Future[Collected | None]:
         number = next(self._questions)
