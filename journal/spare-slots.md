@@ -52,7 +52,7 @@ Here five teams submit 1.5 runs a second in all, beside a batch at 600 slots. Su
 | The same, leaving their mean of 20 s and three roots of it | 5.5 s, and 7.6 s as it lands | 564 | Too tight at 200 slots: 30 s. |
 | **The same, with a mean that rises in 4 s, and four roots** | 4.8 s | 560 | Kept. |
 
-**The batch misses 1.05 times its floor while other teams guess:** 560 of 600 slots is 1.07. Guesses can start only while the reserve is free, so that idles. With no other team's guesses, it fills the quota as before.
+**The batch misses 1.05 times its floor while other teams guess:** 560 of 600 slots is 1.07. Guesses can start only while the reserve is free, so that idles. With no other team's guesses, a batch of ten minutes at 200 slots takes 1.043 times its floor, against 1.044, with 264 live runs for 1,280.
 **A team that comes after the batch** runs in order for about 130 s, which is as long as the batch's runs last, and then takes 5 s. Both are the price of the promise.
 
 What else we found:

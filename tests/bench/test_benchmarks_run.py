@@ -19,6 +19,7 @@ ALONE = {
     "quota_pressure.py": "--slots 10 --seconds 3 --policy lookahead",
     "rate_limits.py": "--gateways 2 --runs 5",
     "resume/check.py": f"--only calm {shlex.quote(str(BENCHMARKS))}/resume/batch1/aiohttp_effects.py",
+    "spare_slots.py": "--slots 40 --gateways 1 --seeds 1 --seconds 60",
     "speedup.py": "--scale 0.01 --work 0.01 majority_vote",
     "tool_calls.py": "--rows 100 counter",
     "wide.py": "--clients threads --widths 5 --rounds 1",
