@@ -16,6 +16,7 @@ from lookahead.calls.saving import Counts, Read, Save, Stored
 from lookahead.core.handover import Adopt, seal_of
 from lookahead.core.messages import Call, Need, Output, Trail
 from lookahead.core.nodes import AwaitAlone, Doing, LateRows, Quit, receipt_for
+from lookahead.core.wire import Unknown
 from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.late_rows import save_late
 from lookahead.gateway.runs.programs import Program
@@ -78,6 +79,16 @@ def test_a_bad_message_ends_its_own_attempt_and_saves_nothing(messages):
         await asyncio.sleep(1)
         assert bad.cut.done() and not good.cut.done() and hub.store.record("good").output[1] == b"fine"
         assert [kind for kind, *_ in hub.store.saved["bad"]] == [Kind.PLACE] and not hub.counters["calls_needed"]
+
+    run_virtually(main())
+
+
+def test_a_kind_of_message_that_a_later_release_added_is_skipped():
+    async def main():
+        attempt = started(Hub(MemoryStore(), {}), "run")
+        attempt.hear(2, Unknown("Hint"))
+        await asyncio.sleep(1)
+        assert not attempt.cut.done()
 
     run_virtually(main())
 

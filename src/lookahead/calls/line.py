@@ -12,7 +12,7 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, TypeVar
 
-from lookahead.core.wire import record
+from lookahead.core.wire import Unknown, record
 
 M = TypeVar("M")
 MOST_QUESTIONS = 16_384  # At once. A script has at most one for each call in flight.
@@ -77,8 +77,8 @@ class Line:
             del self._asked[number]
 
     def hear(self, message: Any, is_late: bool = False) -> None:
-        """Handle a message from the other end. Raises `KeyError` for a kind that has no handler."""
-        if not is_late or type(message) in self._late:
+        """Handle a message from the other end. Raises `KeyError` for a known kind that has no handler."""
+        if type(message) is not Unknown and (not is_late or type(message) in self._late):
             self.handlers[type(message)](message)
 
     def lose(self) -> None:
