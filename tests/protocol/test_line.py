@@ -21,13 +21,18 @@ from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.late_rows import save_late
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
-from lookahead.store.base import SEALED, Kind, Row
+from lookahead.store.base import SEALED, Ending, Kind, Row
 from lookahead.store.queue import Claim, Crashes
 from lookahead.store.record import Record, Span
 
 pytestmark = pytest.mark.quick
 
 SPAN = Span("key", "ask", "", None, False, 1.0, 0.0, 1.0, None, "needed", 0.0, False, 0.0)
+BAD_NOTES = [
+    *({"files": files} for files in (5, (1,), ("a",) * 6)),
+    *({"superseded": ranges} for ranges in (5, (5,), (("a", "b"),))),
+    *({name: b"not text"} for name in ("error", "passed_limit")),
+]
 
 
 def save(kind, key="key", number=0, data=b"\x01"):
@@ -58,7 +63,9 @@ def started(hub, run):
         [save(Kind.RESULT, data="text")],
         [Counts((tuple(SPAN._replace(fate="made up")),))],
         [Counts((tuple(SPAN._replace(ended=float("nan"))),))],
+        [Counts((tuple(SPAN._replace(ended=1e308)),))],  # Two of these would make a total infinite.
         [Counts(((1,),))],
+        *([Save(0, (), True, (), Ending(0, None, notes))] for notes in BAD_NOTES),
         [Counts((), 0.0, ("made up",))],
         [Doing(reads="many")],
         [Quit("no reason")],

@@ -7,7 +7,6 @@ row is one that a session may write.
 from __future__ import annotations
 
 import asyncio
-import math
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
@@ -16,6 +15,9 @@ from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line
 from lookahead.calls.saver import Draft
 from lookahead.core.forms import is_well_formed
+from lookahead.core.kept import Tally
+from lookahead.core.limits import PASSED
+from lookahead.core.superseded import SUPERSEDED
 from lookahead.core.wire import fit, record
 from lookahead.store.base import SEALED, UNFENCED, Ending, Kind, Row
 from lookahead.store.record import Span
@@ -27,6 +29,7 @@ TO_REPLAY = (*_OF_CALLS, Kind.TIMELINE)
 """The kinds of row that a session needs to resume, besides the trail and the output."""
 _WRITABLE = frozenset({*TO_REPLAY, Kind.TRAIL, Kind.OUTPUT, Kind.LOOSE, Kind.CARRIER})
 _LONGEST_KEY, _MOST_NUMBER = 1024, 1 << 62
+_MOST_SECONDS = 1e11  # Beyond any clock's reading, and too little for any sum to overflow.
 _FATES = frozenset({"needed", "early", "unused", "dropped", "preempted", "failed"})
 _EVENTS = frozenset(
     {"illegal_moves", "stored_guesses_not_deleted", "moves_parked_on_a_side_effect", "moves_cut_in_a_stream"}
@@ -102,6 +105,18 @@ def _is_possible(row: Row, born: int) -> bool:
     return not data.startswith(SEALED)
 
 
+def _check_ending(ending: Ending) -> None:
+    """Raise an error unless those of its notes are sound that lists and callbacks read, for all teams' runs at once."""
+    notes = ending.notes
+    ranges = [pair for name in SUPERSEDED.values() for pair in notes.get(name, ())]
+    if (
+        any(type(notes.get(name, "")) is not str for name in ("error", PASSED))
+        or any([*map(type, pair)] != [int, int] for pair in ranges)
+        or ("files" in notes and not is_well_formed(fit(Tally, notes["files"])))
+    ):
+        raise ValueError("a runner has sent an ending with malformed notes")
+
+
 def unfenced(rows: Iterable[tuple[int, str, int, bytes]]) -> Rows:
     return tuple(row for row in rows if row[0] in UNFENCED)
 
@@ -112,8 +127,9 @@ def count(hub: Hub, run: str, counts: Counts) -> None:
     for span in spans:
         if not (is_well_formed(span) and span.fate in _FATES):
             raise ValueError("a runner has sent a malformed span")
-    times = [span.ended - span.started + span.saving + span.waited for span in spans]
-    if not (math.isfinite(counts.saved_seconds + sum(times)) and _EVENTS.issuperset(counts.events)):
+    times = [seconds for span in spans for seconds in (span.started, span.ended, span.saving, span.waited)]
+    times.append(counts.saved_seconds)
+    if not (all(abs(seconds) < _MOST_SECONDS for seconds in times) and _EVENTS.issuperset(counts.events)):
         raise ValueError("a runner has sent impossible figures")
     hub.saved_seconds += counts.saved_seconds
     hub.counters.update(counts.events)
@@ -154,6 +170,8 @@ class Scribe:
 
     def _save(self, save: Save) -> None:
         rows = checked_rows(save.rows, self.born)
+        if save.ending:
+            _check_ending(save.ending)
         draft = self._draft(save.number, save.is_awaited)
         if save.forget:
             draft.rows[:] = (row for row in draft.rows if row.kind != Kind.RESULT or row.key not in save.forget)

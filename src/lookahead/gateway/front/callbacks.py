@@ -89,8 +89,9 @@ async def _post(session: aiohttp.ClientSession, report: Report) -> tuple[int, st
     """The answer's status or 0, and that in words. They leave out the address, which may hold a secret."""
     if report.target is None:
         return 0, "its address was encrypted under another secret"
-    (url, secret), body = report.target, json.dumps(report.event).encode()
+    url, secret = report.target
     try:
+        body = json.dumps(report.event).encode()
         headers = callback.headers(secret, f"msg_{report.id}", time.time(), body) | {"Content-Type": "application/json"}
         address = URL(url, encoded=url.isascii() and " " not in url)  # Its receiver may have signed that very text.
         async with session.post(address, data=body, headers=headers, allow_redirects=False) as answer:
