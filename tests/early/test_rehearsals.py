@@ -110,6 +110,39 @@ if sys.modules["lookahead.process.forks"].is_shadow:
     assert kept.read_text() == "old"
 
 
+STAGE = """
+import os, sys
+from lookahead.shadow.errands import orders, stage, supervision
+code, *written = sys.argv[1:]
+run = orders.describe_run([sys.executable, "-c", code], {"env": {"TMPDIR": os.getcwd()}})
+try:
+    stage.rehearse(os.pipe()[0], os.getcwd(), [(dict.fromkeys(written, b"x"), tuple(run))])
+    print("rehearsed", flush=True)
+except supervision.Refused:
+    print("refused", flush=True)
+os._exit(0)
+"""
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    ("code", "written", "fate"),
+    [
+        ("socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b'x', '../socket')", [], "refused"),
+        ("fcntl.lockf(open('../file'), fcntl.LOCK_SH)", [], "refused"),
+        ("fcntl.flock(open('../file'), fcntl.LOCK_SH)", [], "refused"),
+        ("pass", ["../pipe"], "refused"),
+        ("fcntl.lockf(open('file', 'w'), fcntl.LOCK_EX), socket.socket(socket.AF_UNIX)", ["note"], "rehearsed"),
+    ],
+)
+def test_no_datagram_lock_or_named_pipe_leads_out_of_the_copy(tmp_path, code, written, fate):
+    (tmp_path / "file").touch(), (folder := tmp_path / "folder").mkdir(), os.mkfifo(tmp_path / "pipe")
+    line = [sys.executable, "-c", STAGE, f"import fcntl, socket; {code}", *(str(folder / name) for name in written)]
+    with open(tmp_path / "pipe", "r+b", 0):
+        assert subprocess.check_output(line, cwd=folder, text=True) == f"{fate}\n"
+    assert not os.listdir(folder)
+
+
 @needs_namespaces
 def test_a_rehearsal_that_differs_changes_no_result(provider):
     provider.answer = lambda request: {"text": request.prompt}

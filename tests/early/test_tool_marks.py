@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -148,7 +149,14 @@ def test_an_early_outcome_is_not_taken_once_its_file_has_changed(provider, scrip
 
 
 @pytest.mark.parametrize(
-    "line", ["echo x >> log", "mkdir made", "rm kept", "mv kept log", "touch kept", "kill -USR1 $0", "cat", "mktemp"]
+    "line",
+    [
+        *["echo x >> log", "mkdir made", "rm kept", "mv kept log", "touch kept", "kill -USR1 $0", "cat", "mktemp"],
+        "exec 3< kept; echo x >> /dev/fd/3",
+        "mkdir t/lock; rmdir t/lock",  # The script, or another command, may want that name meanwhile.
+        "true < /dev/tty",  # It would ask for a password there.
+        f"{sys.executable} -c 'import fcntl, sys; fcntl.lockf(sys.stdin, fcntl.LOCK_SH)' < kept",
+    ],
 )
 def test_a_command_that_does_more_than_read_has_not_done_it_early(provider, line):
     source = f"""{COMMANDS}
@@ -165,6 +173,53 @@ ask(convert(HERE + "/a")[0])
 """
     options = ["--quota=q=2"]  # Guesses get one slot, so the last command starts only once the first is given up.
     assert printed(provider, source, ["command sh * quota=q"], "A", options) == ["['kept', 't'] [] 1.0 []", "True"]
+
+
+def test_a_command_gets_a_variable_that_os_environ_misses(provider):
+    source = f"""{COMMANDS}
+ask("first")
+os.putenv("SET", "yes")
+found = subprocess.check_output(["sh", "-c", "echo $SET"])
+ask(convert(HERE + "/a")[0])
+print(found)
+"""
+    assert printed(provider, source, ["command sh * quota=q"], "A", ["--quota=q=2"]) == ["b'yes\\n'"]
+
+
+REACH = "import sys, urllib.request; urllib.request.urlopen(sys.argv[1])"
+
+
+def test_the_end_of_an_early_command_removes_no_file_of_the_scripts(provider):
+    provider.answer = lambda request: wait_until(lambda: "stored" in provider.prompts()) and {}
+    provider.awaits = lambda: any(request.path == "/made" for request in provider.log)
+    source = f"""
+import pathlib, subprocess
+os.mkdir("t")
+env = dict(os.environ, TMPDIR=os.path.abspath("t"))
+line = "mkdir -pm 700 t/cache; " + sys.executable + " -c '{REACH}' $PROVIDER/made"
+ask("first")
+pathlib.Path("t/cache/kept").touch()
+if not sys.modules["lookahead.process.forks"].is_shadow:
+    ask("stored")
+subprocess.run(["sh", "-c", line], env=env)
+print(os.listdir("t/cache"))
+"""
+    outcome = provider.run(source, ["--prefetch=command sh * quota=q", "--quota=q=2"])
+    assert outcome.stdout == "['kept']\n", outcome.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the kernel lets nobody write to a program that runs")
+def test_the_script_can_write_over_a_program_that_runs_early(provider):
+    provider.answer = lambda request: None
+    provider.awaits = lambda: any(request.path == "/running" for request in provider.log)
+    source = f"""
+import shutil, subprocess
+shutil.copy("/bin/sh", "program")
+ask("first")
+shutil.copy("/bin/true", "program")
+subprocess.run(["./program", "-c", sys.executable + " -c '{REACH}' $PROVIDER/running; true"])
+"""
+    assert provider.run(source, ["--prefetch=command ./program *"]).code == 0
 
 
 def test_an_early_command_fails_prints_and_takes_input_as_its_own_run_would(provider, scripts):
@@ -320,6 +375,37 @@ if not sys.modules["lookahead.process.forks"].is_shadow:
 print(text(ask("b")))
 """
     assert printed(provider, HELPER + source, [], "b") == ["late"]
+
+
+JOB = """
+import asyncio, concurrent.futures, sys, time
+from unittest.mock import MagicMock
+from lookahead.script.ordering import blocking
+
+is_awaited, has_waited = map(eval, sys.argv[1:])
+waits = MagicMock()
+waits.steps.strands.of().watch.has_waited = has_waited
+blocking._futures(waits, concurrent.futures)
+
+def job():
+    while is_awaited and not blocking._is_loop_idle():
+        time.sleep(0.001)
+
+async def main():
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        await asyncio.to_thread(job) if is_awaited else pool.submit(job).result()
+
+asyncio.run(main())
+print(*(name for name, _, options in waits.method_calls if options.get("for_main")))
+"""
+
+
+@pytest.mark.parametrize(
+    ("is_awaited", "has_waited", "told"), [(True, False, "restart"), (True, True, "happens"), (False, False, "")]
+)
+def test_awaiting_a_job_that_ends_on_a_call_is_no_wait(scripts, is_awaited, has_waited, told):
+    outcome = scripts.plain(scripts.write(JOB), str(is_awaited), str(has_waited))
+    assert outcome.stdout == f"{told}\n", outcome.stderr
 
 
 @pytest.mark.clusters

@@ -15,8 +15,9 @@ if TYPE_CHECKING:
 class RawWrites:
     """The innermost and the outermost hook of one raw file. Its buffer's lock lets in one thread at a time."""
 
-    def __init__(self, plain: Callable[[Any], Any]) -> None:
-        self._plain = plain
+    def __init__(self, buffer: Any) -> None:
+        self._raw, self._plain = buffer.raw, buffer.raw.write
+        self._room = buffer.__sizeof__() - type(buffer).__basicsize__  # More goes past the buffer, and only once.
         self._made: list[Any] = []  # What `write` has returned during the present `through`, if it has.
         self._unreported = b""  # Written, though the buffer got an error.
 
@@ -36,6 +37,11 @@ class RawWrites:
         try:
             return hooks(data)
         except BaseException:
-            if self._made:
+            if self._made and len(data) <= self._room:
                 self._unreported = bytes(data)[: self._made[0] or 0]
+                self._raw.tell = self._tell
             raise
+
+    def _tell(self) -> Any:
+        """The buffer adds what it has yet to write."""
+        return type(self._raw).tell(self._raw) - len(self._unreported)

@@ -79,7 +79,7 @@ class Streams:
                 if raw is buffer:
                     raw.write = partial(self._write_raw, raw.write, fd)
                 else:
-                    writes = RawWrites(raw.write)
+                    writes = RawWrites(buffer)
                     raw.write = partial(writes.through, partial(self._write_raw, writes.write, fd))
                 raw.isatty = prefix.asking(raw.isatty)
                 self._hooked.append(raw)

@@ -5,7 +5,9 @@ A *look* is a path with its stamp. Any change to a file moves its time of change
 
 from __future__ import annotations
 
+import os
 import posix
+from itertools import takewhile
 from stat import S_ISDIR, S_ISLNK
 
 Stamp = tuple[int, ...]
@@ -30,4 +32,14 @@ def stamp(path: bytes, is_passage: bool) -> Stamp:
 
 
 def are_current(looks: dict[bytes, tuple[bool, Stamp]]) -> bool:
-    return all(stamp(path, is_passage) == seen for path, (is_passage, seen) in looks.items())
+    """Tell whether a command that this process started now would find what the early one has found."""
+    return _is_environ_true() and all(stamp(path, is_passage) == seen for path, (is_passage, seen) in looks.items())
+
+
+def _is_environ_true() -> bool:
+    """An early command gets `os.environ`, which misses what `os.putenv` or C code has set."""
+    import ctypes
+
+    entries = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.pythonapi, "environ")
+    inherited = set(takewhile(bool, entries)) if entries else set()  # type: ignore[call-overload]
+    return inherited == {b"%b=%b" % pair for pair in os.environb.items()}

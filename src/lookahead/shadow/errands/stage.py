@@ -29,14 +29,19 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class _Prompter(Supervisor):
     """Notes whether a command leaves something in the run's folders for the next one."""
 
-    def __init__(self, caller: int, folders: list[str]) -> None:
+    def __init__(self, caller: int, folders: list[str], copied: list[str]) -> None:
         super().__init__(caller)
+        self._copied = tuple(map(os.fsencode, copied))
         self._folders = tuple(os.path.join(os.fsencode(folder), b"") for folder in folders)
         self.has_changed = False
 
-    def changes(self, path: bytes, is_new: bool) -> int:
+    def changes(self, path: bytes, new_mode: int | None = None) -> int:
         self.has_changed |= path.startswith(self._folders) and not any(name in path for name in _CACHES)
         return 0
+
+    def locks(self, path: bytes) -> None:
+        if not path.startswith(self._copied):  # A read-only view shares its locks with the true file.
+            raise Refused
 
     def connects(self, is_local: bool) -> None:
         raise Refused  # It would fail here, and print what the script's own run of it will not.
@@ -49,22 +54,25 @@ def rehearse(caller: int, top: str, steps: list[tuple[dict[str, bytes], Any]]) -
     """
     folders = [os.path.realpath(path) for path in (top, Run(*steps[-1][1]).cwd)]
     try:
-        _enter([*folders, os.path.realpath(Run(*steps[-1][1]).env.get("TMPDIR") or "/tmp")])
+        copied = _enter([*folders, os.path.realpath(Run(*steps[-1][1]).env.get("TMPDIR") or "/tmp")])
     except OSError as error:
         return marshal.dumps(str(error))
-    prompter = _Prompter(caller, folders)
+    prompter = _Prompter(caller, folders, copied)
     for files, order in steps:
         run, prompter.has_changed = Run(*order), False
         for folder in run.cwd, *map(os.path.dirname, files):  # A pass leaves out the script's `mkdir`.
             os.makedirs(folder, exist_ok=True)
         for path, data in files.items():
+            if os.path.exists(path) and not os.path.isfile(path):  # No view keeps a named pipe or a device apart.
+                raise Refused
             with open(path, "wb") as file:
                 file.write(data)
         ran = prompter.run(run._replace(timeout=run.timeout or _LONGEST))
     return marshal.dumps((ran[:3], prompter.has_changed))
 
 
-def _enter(writable: list[str]) -> None:
+def _enter(writable: list[str]) -> list[str]:
+    """Return the folders that are copies, each with a slash at its end."""
     user, group = os.geteuid(), os.getegid()
     _check(_libc.unshare(_NAMESPACES), "make namespaces")
     for name, text in ("setgroups", "deny"), ("uid_map", f"{user} {user} 1"), ("gid_map", f"{group} {group} 1"):
@@ -91,6 +99,7 @@ def _enter(writable: list[str]) -> None:
     for capability in range(_MOST_CAPABILITIES):  # No command gets any, even root's.
         with contextlib.suppress(OSError):
             sandbox.prctl(_PR_CAPBSET_DROP, capability)
+    return [*covered, f"{_MEMORY}/"]
 
 
 def _cover(folder: str, store: str) -> None:

@@ -13,8 +13,8 @@ import fcntl
 import functools
 import io
 import os
+import re
 import select
-import shutil
 import signal
 import socket
 import stat
@@ -32,13 +32,14 @@ from lookahead.shadow.processes import doorkeeper, sandbox
 from lookahead.shadow.processes.filters import COMPUTING, NETWORK, export
 
 _ALSO_FREE = """
-    alarm capget clone3 copy_file_range epoll_create epoll_pwait2 fchdir fcntl fdatasync fgetxattr flistxattr fsync
+    alarm capget clone3 copy_file_range epoll_create epoll_pwait2 fchdir fdatasync fgetxattr flistxattr fsync
     getgroups getpgid getpgrp getpriority getresgid getresuid getrlimit getsid mincore mlock msync munlock pause
     pidfd_open pkey_alloc pkey_free pkey_mprotect preadv preadv2 prlimit64 pwrite64 pwritev pwritev2 readahead recvmmsg
     rt_sigpending rt_sigsuspend rt_sigtimedwait sched_get_priority_max sched_get_priority_min sched_getattr
     sched_getparam sched_getscheduler sendfile set_mempolicy setpgid setrlimit signalfd4 splice tee timer_create
     timer_delete timer_gettime timer_settime timerfd_create timerfd_settime umask vfork fallocate ftruncate
 """.split()
+_FREE_CONTROLS = *range(6), *range(1030, 1035)  # What `fcntl` does to a descriptor or a pipe. The rest may lock a file.
 _ABSENT = "io_uring_setup", "openat2"  # Programs do without these on older kernels.
 _AT, _PLAIN, _OPEN_FILE = (0, 1), (None, 0), (0, None)
 """Which arguments have a path's folder and its name."""
@@ -50,7 +51,7 @@ _LOOKS: dict[str, tuple[int | None, int | None]] = {
 _CHANGES: dict[str, Sequence[tuple[int | None, int | None]]] = {
     **dict.fromkeys("chmod chown lchown mkdir rmdir truncate unlink utime utimes".split(), (_PLAIN,)),
     **dict.fromkeys("fchmodat fchownat mkdirat unlinkat utimensat".split(), (_AT,)),
-    **dict.fromkeys(("fchmod", "fchown", "flock", "fsetxattr"), (_OPEN_FILE,)),
+    **dict.fromkeys(("fchmod", "fchown", "fsetxattr"), (_OPEN_FILE,)),
     **dict.fromkeys(("link", "rename"), (_PLAIN, (None, 1))),
     **dict.fromkeys(("linkat", "renameat", "renameat2"), (_AT, (2, 3))),
     "symlink": ((None, 1),),
@@ -58,11 +59,13 @@ _CHANGES: dict[str, Sequence[tuple[int | None, int | None]]] = {
 }
 _OPENS = {"open": (_PLAIN, 1), "openat": (_AT, 2)}  # With the argument that has the flags.
 _SIGNALS = "kill", "tgkill", "tkill"
-_ASKED = *_LOOKS, *_CHANGES, *_OPENS, *_SIGNALS, "connect"
+_LOCKS = "fcntl", "flock"
+_ASKED = *_LOOKS, *_CHANGES, *_OPENS, *_SIGNALS, *_LOCKS, "connect", "socket"
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _AT_EMPTY_PATH, _WORKING_FOLDER, _PR_SET_CHILD_SUBREAPER = 0x1000, -100, 36
-_OWN_STREAMS = b"/dev/stdin", b"/dev/stdout", b"/dev/stderr", b"/dev/fd/", b"/proc/self/fd/", b"/dev/tty"
-_UNSTAMPED = b"/proc/", b"/sys/", b"/dev/fd/"
+_STREAMS = b"/dev/stdin", b"/dev/stdout", b"/dev/stderr"
+_DESCRIPTOR = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
+_UNSTAMPED = b"/proc/", b"/sys/", b"/dev/fd/", *_STREAMS
 _TICK = 15_000_000  # Nanoseconds. A file's time comes from a coarse clock.
 _DNS_PORT, _LONGEST_PATH = 53, 4096
 
@@ -81,6 +84,10 @@ def compiled() -> tuple[bytes, dict[int, str], int]:
         rules.add_rule(seccomp.ALLOW, name)
     for name, flags in ("newfstatat", 3), ("statx", 2):  # That is how `fstat` is made.
         rules.add_rule(seccomp.ALLOW, name, seccomp.Arg(flags, seccomp.MASKED_EQ, _AT_EMPTY_PATH, _AT_EMPTY_PATH))
+    for control in _FREE_CONTROLS:
+        rules.add_rule(seccomp.ALLOW, "fcntl", seccomp.Arg(1, seccomp.EQ, control))
+    rules.add_rule(seccomp.ALLOW, "socket", seccomp.Arg(0, seccomp.NE, socket.AF_UNIX))
+    rules.add_rule(seccomp.ALLOW, "socket", seccomp.Arg(1, seccomp.MASKED_EQ, 3, socket.SOCK_STREAM))
     for name in _ABSENT:
         rules.add_rule(seccomp.ERRNO(errno.ENOSYS), name)
     number_of = functools.partial(seccomp.resolve_syscall, seccomp.Arch.NATIVE)
@@ -125,9 +132,12 @@ class Supervisor:
     def looks_at(self, path: bytes, is_listing: bool) -> None:
         """The command is about to learn something of this path."""
 
-    def changes(self, path: bytes, is_new: bool) -> int:
-        """The command is about to change this path, or with `is_new` to make it. Return an error for it, or 0."""
+    def changes(self, path: bytes, new_mode: int | None = None) -> int:
+        """The command is about to change this path, or with `new_mode` to make it. Return an error for it, or 0."""
         return 0
+
+    def locks(self, path: bytes) -> None:
+        """The command is about to lock this file, which could keep the script from it."""
 
     def connects(self, is_local: bool) -> None:
         """The command is about to reach a server. One that `is_local` may read this machine's files."""
@@ -180,22 +190,31 @@ class Supervisor:
         """Return the error with which a system call is to fail, or 0 to let it go on."""
         if name in _OPENS:
             where, flags = _OPENS[name]
-            return self._open(self._path(args, *where), args[flags])
+            return self._open(self._path(args, *where), args[flags], args[flags + 1])
         if name in _LOOKS:
             self.looks_at(path := self._path(args, *_LOOKS[name]), name.startswith("getdents"))
             if name.startswith("exec") and _mode(path) & (stat.S_ISUID | stat.S_ISGID):
                 raise Refused  # Under a filter it would not get its rights.
         elif name in _CHANGES:
-            return max(self.changes(self._path(args, *where), name.startswith("mkdir")) for where in _CHANGES[name])
+            mode = {"mkdir": args[1], "mkdirat": args[2]}.get(name)
+            return max(self.changes(self._path(args, *where), mode) for where in _CHANGES[name])
+        elif name in _LOCKS:
+            self.locks(self._path(args, *_OPEN_FILE))
+        elif name == "socket":  # One for local datagrams, which can be sent with no `connect`.
+            self.connects(True)
         elif name == "connect":
             self._connect(self._memory(args[1], args[2] & 0xFFF))
         elif name not in _SIGNALS or not _is_ours(ctypes.c_int(args[0]).value):
             raise Refused
         return 0
 
-    def _open(self, path: bytes, flags: int) -> int:
-        if path.startswith(_OWN_STREAMS):  # It has no terminal.
+    def _open(self, path: bytes, flags: int, new_mode: int) -> int:
+        if path == b"/dev/tty" and flags & os.O_NONBLOCK:  # Bash only tries it. Others would ask the script's user.
             return 0
+        if (named := _DESCRIPTOR.fullmatch(path)) or path in _STREAMS:
+            path = self._from(int(named[1]) if named else _STREAMS.index(path), b"")
+            if not path.startswith(b"/"):  # One of its own pipes.
+                return 0
         if stat.S_ISCHR(mode := _mode(path)) and os.major(os.stat(path).st_rdev) == doorkeeper.MEMORY_DEVICES:
             return 0
         if mode and not (stat.S_ISREG(mode) or stat.S_ISDIR(mode)):
@@ -203,7 +222,7 @@ class Supervisor:
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             return 0
         if flags & _WRITING:
-            return self.changes(path, bool(flags & os.O_EXCL))
+            return self.changes(path, new_mode if flags & os.O_EXCL else None)
         self.looks_at(path, False)
         return 0
 
@@ -246,21 +265,24 @@ class Reader(Supervisor):
         self._passages = [
             os.path.join(path, b"") for path in (os.path.realpath(os.fsencode(run.cwd)), *self._temporary)
         ]
-        self._made: set[bytes] = set()
+        self._made: set[bytes] = set()  # At the top of the temporary folders.
+        self._changed: set[bytes] = set()  # Those, and what it has put in them.
 
     def outcome(self) -> Ran:
         began = time.time_ns()
         try:
             ran = self.run(self._run)
         finally:
-            for path in (left := [path for path in self._made if os.path.lexists(path)]):
-                shutil.rmtree(path) if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink(path)
+            left = [path for path in sorted(self._changed, reverse=True) if os.path.lexists(path)]
+            for path in left:
+                with contextlib.suppress(OSError):  # A folder stays if another program has begun to use it.
+                    os.rmdir(path) if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink(path)
         if left:
             raise Refused
         return ran._replace(looks=self._looks, asked_locally=began * self._asks_locally)
 
     def looks_at(self, path: bytes, is_listing: bool) -> None:
-        if not path.startswith(b"/") or path.startswith((*_UNSTAMPED, *_OWN_STREAMS)) or self._is_made(path):
+        if not path.startswith(b"/") or path.startswith(_UNSTAMPED) or self._is_made(path):
             return
         # Shells and interpreters look at the folders above them, in which unrelated files come and go.
         folder = os.path.join(os.path.normpath(path), b"")
@@ -273,18 +295,25 @@ class Reader(Supervisor):
                 time.sleep(min(left / 1e9, 2))
         self._looks[path] = is_passage, found
 
-    def changes(self, path: bytes, is_new: bool) -> int:
-        if b"/__pycache__" in path:
+    def changes(self, path: bytes, new_mode: int | None = None) -> int:
+        """A temporary file of its own is private from the start, as by `mktemp`. A lock or a cache has a known name."""
+        if b"/__pycache__" in path and not self._is_made(path):
             return errno.EACCES  # Python goes on without its cache.
         path = os.path.realpath(path)
-        if is_new and os.path.lexists(path):
-            self._looks.setdefault(path, (True, looks.stamp(path, True)))
+        if new_mode is not None and os.path.lexists(path):
+            if not self._is_made(path):
+                self._looks.setdefault(path, (True, looks.stamp(path, True)))
             return errno.EEXIST
-        if is_new and os.path.dirname(path) in self._temporary:
+        if new_mode is not None and not new_mode & 0o077 and os.path.dirname(path) in self._temporary:
             self._made.add(path)
         if not self._is_made(path):
             raise Refused
+        self._changed.add(path)
         return 0
+
+    def locks(self, path: bytes) -> None:
+        if not self._is_made(path):
+            raise Refused
 
     def connects(self, is_local: bool) -> None:
         self._asks_locally |= is_local
