@@ -41,5 +41,5 @@ def _is_environ_true() -> bool:
     import ctypes
 
     entries = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.pythonapi, "environ")
-    inherited = set(takewhile(bool, entries)) if entries else set()  # type: ignore[call-overload]
+    inherited = set(takewhile(bool, entries)) if entries else set()  # type: ignore[arg-type]
     return inherited == {b"%b=%b" % pair for pair in os.environb.items()}
