@@ -154,7 +154,7 @@ Two were the product's, and both were older than the change that was being teste
 
 | Test | Cause | Change |
 |---|---|---|
-| Ctrl-C in a tool | The product's. Its hooks on a raw file are Python, so a signal's handler could raise after the system call. The buffer then wrote the block again. It showed once tests ran with Python's default buffering. Under a timer that raises, 20,000 lines became 21,208 on standard output, 20,194 in a file and 20,440 in an appended one. | `process/raw_writes.py` notes the count before a handler can run, and skips those bytes when they are offered again. All three give 20,000. |
+| Ctrl-C in a tool | The product's. Its hooks on a raw file are Python, so a signal's handler could raise after the system call. The buffer then wrote the block again. It showed once tests ran with Python's default buffering. Under a timer that raises, 20,000 lines became 21,208 on standard output, 20,194 in a file and 20,440 in an appended one. | `process/raw_writes.py` notes the count before a handler can run, and skips those bytes when they are offered again. All three give 20,000. A model that had not written it then found that a write larger than the buffer, which is never offered again, made the next equal one vanish (166 of 667 interruptions), and that `tell` counted a block twice (35 of 81). Both are now 0. |
 | A rolling restart, where an archive node never stopped | The product's, by reading: the node's log was not kept. Its steps await queries by `asyncio.wait_for`, which in Python 3.11 drops a cancellation that comes just as the query ends. SIGTERM is such a cancellation. | `core/waiting.py`, for every timed wait in the source. ruff refuses the other. |
 | A command's last output | `kill -STOP` returns before each thread has stopped, so the script's relay could still take the line. | The command waits until all have stopped. |
 | Clients against a server that misbehaves | A side effect that fails beside guesses parks, and whether a guess is there depends on the schedule. | Each case runs in order, where it must be equal to the end, and ahead, where it must be equal up to such a park. |

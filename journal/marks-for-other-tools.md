@@ -52,3 +52,22 @@ The times in order are the calls' times added to a run with an instant model.
 | Ten MCP searches of 1 s, each with a model call, took 18 s | The server's start counted as a job, so each 20 ms of work voided the reads behind it. It answers `initialize` once it is ready, so its start is now a plain write: 7 s. |
 
 Not built: MCP over HTTP, `grpc.aio`, asyncio's subprocesses, and taking over a file that an early command has written.
+
+## What broke under a model that had not written it
+
+It compared small scripts with plain Python, while the first model call was held so that all else ran early.
+
+| Seen | Now |
+|---|---|
+| An early `mkdir -p $TMPDIR/cache` counted as the command's own folder, and its clean-up deleted the script's files there. Early commands also took each other's lock folder. | Only what is private from the start is its own, as from `mktemp`. The clean-up removes only what the command made. |
+| An early query's read lock failed the script's commit with "database is locked". | A lock ends an early command. So `sqlite3` runs in order. |
+| A command that asks for a password at `/dev/tty` failed early, and the script took that outcome. | It is left to the script. Bash's probe of the terminal, which does not block, is let through. |
+| `>> /dev/fd/3` wrote to a file early, and then again. | Such a path is followed to its file. |
+| A command missed a variable from `os.putenv`. | The script compares the true environment with `os.environ` before it takes an outcome. |
+| A rehearsal sent a datagram to a socket outside its copy, and wrote the script's next line to a named pipe. | Each ends the rehearsal, as does a lock outside the copy. |
+| The script could not write over a binary that was running early, and `umask` printed an old value. | Open. To refuse every binary that the script may write would stop all early commands of root. |
+
+Nothing broke in: six kills and resumes among marked and rehearsed commands; a team's enclosure, also with its runner killed; MCP and gRPC writes that were concurrent, cancelled, streamed or fatal; an idle
+child that wakes; `DataFrame.apply` over equal labels; and 20 mixes of SQLite's journal modes with a server that reads now and then.
+
+The rule for `asyncio.to_thread` hid no timer, signal, thread or blocked lock before or beside the job. One gap is older than it: if `asyncio.wait` times out on a call that then ends, the next lookup can predate that timeout.
