@@ -139,12 +139,13 @@ async def test_runs_can_be_kept_for_ever(store, seconds):
     assert await store.run("run")
 
 
-async def test_a_write_that_the_store_refuses_holds_up_no_other_run(store):
+@pytest.mark.parametrize("refused", [("a\0b", 0), ("key", 1 << 63)], ids=["key", "number"])
+async def test_a_write_that_the_store_refuses_holds_up_no_other_run(store, refused):
     saver, told = Saver(store, Counter()), {}
     saver.on_unsavable = store.queue.fail
-    for run, key in {"bad": "a\0b", "good": "key"}.items():
+    for run, place in {"bad": refused, "good": ("key", 0)}.items():
         await store.queue.submit(run, JOB, {}, take=True)
-        told[run] = Row(Kind.RESULT, key, 0, b"")
+        told[run] = Row(Kind.RESULT, *place, b"")
     for run, row in list(told.items()):
         (draft := saver.draft(run, 1)).rows.append(row)
         draft.waiters.append(lambda fenced, run=run: told.update({run: fenced}))

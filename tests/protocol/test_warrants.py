@@ -8,8 +8,8 @@ import pytest
 from lookahead.core import machine
 from lookahead.core.config import Config
 from lookahead.core.handover import Gone, Strays
-from lookahead.core.membership import Identity
-from lookahead.core.nodes import FilePiece, Hello, LateRows, Outcome
+from lookahead.core.membership import Identity, Ticketed
+from lookahead.core.nodes import Beat, FilePiece, Hello, LateRows, Outcome
 from lookahead.gateway.front.sizing import cores_for
 from lookahead.gateway.front.warrants import Warrants
 from lookahead.gateway.members.fleet import Fleet, Machine, Runner
@@ -68,6 +68,26 @@ def test_a_runner_that_gives_anothers_boot_is_not_offered_that_ones_scripts():
 @pytest.mark.parametrize("is_within_machine", [True, False])
 def test_a_joined_runner_is_on_the_gateways_machine_only_if_its_connection_agrees(is_within_machine):
     assert greet(Fleet(print), "one", is_within_machine).local == is_within_machine
+
+
+TEAMS = Hello("one", "machine", 1, "boot", process=tuple(machine.Process.current()), token="token", team="a")
+
+
+@pytest.mark.parametrize("change", [{"capacity": "all"}, {"cores": 0}, {"process": ("table", "pid", "")}])
+def test_a_teams_runner_with_a_malformed_greeting_is_not_let_in(change):
+    with pytest.raises(ValueError, match="malformed Hello"):
+        (fleet := Fleet(print))._greet(Mock(), TEAMS._replace(**change))
+    assert not fleet.runners
+
+
+@pytest.mark.parametrize(
+    "message", [Beat(0, cpu_capacity="all"), Beat(0, finishing=5), Ticketed(Strays((("a", "later", 1),)), ())]
+)
+def test_a_malformed_message_of_a_teams_runner_reaches_nothing_that_runs_share(message):
+    (fleet := Fleet(errands := Mock()))._greet(Mock(), TEAMS)
+    with pytest.raises(ValueError, match="malformed"):
+        fleet._hear(fleet.runners[0], message)
+    assert fleet.room(10) == 0 and fleet.runners[0].finishing == () and not errands.called
 
 
 def test_the_cores_needed_follow_cpu_room_and_quota():

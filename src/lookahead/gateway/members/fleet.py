@@ -16,8 +16,9 @@ from lookahead.calls.couriers import Courier, Couriers
 from lookahead.core import machine
 from lookahead.core.callers import team_of
 from lookahead.core.channel import Channel
+from lookahead.core.forms import is_well_formed
 from lookahead.core.job import INSTALLER_VARIABLES, READ_AT_START, Job
-from lookahead.core.membership import Identity
+from lookahead.core.membership import Identity, Ticketed
 from lookahead.core.nodes import (
     LOST_SECONDS,
     SILENT_SECONDS,
@@ -76,6 +77,15 @@ def _note_now(times: dict[str, float], name: str, now: float) -> None:
     times[name] = now
     while times[oldest := next(iter(times))] < now - _MEMORY_SECONDS:
         del times[oldest]
+
+
+def _check_form(message: Any) -> None:
+    """Raise `ValueError`, which ends its connection, if a team's runner has said what would break shared work."""
+    is_sound = is_well_formed(message) and (type(message) is not Ticketed or is_well_formed(message.message))
+    if is_sound and type(message) is Hello:
+        is_sound = message.cores > 0 and (not message.process or is_well_formed(fit(machine.Process, message.process)))
+    if not is_sound:
+        raise ValueError(f"a team's runner has sent a malformed {type(message).__name__}")
 
 
 class Machine:
@@ -396,6 +406,8 @@ class Fleet:
             return self.others[type(hello)](channel, hello)
         if isinstance(hello, Behind):
             return self._excuse(hello.boot)
+        if hello.team:
+            _check_form(hello)
         hello = hello._replace(lacks_walls=hello.lacks_walls or (self.needs_moats and hello.lacks_moat))
         runner = Runner(
             channel, hello, self._machines.setdefault((hello.machine, hello.cores_name), Machine(hello.cores))
@@ -419,6 +431,8 @@ class Fleet:
             runner.patience.is_behind()
 
     def _hear(self, runner: Runner, message: Any) -> None:
+        if runner.identity.team:
+            _check_form(message)
         if runner.courier:
             runner.courier.note_word()
         if type(message) is Envelope:
