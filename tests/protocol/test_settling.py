@@ -1,16 +1,19 @@
 """A settlement rests on what the operator saw before sending it, so it may not outwait a runner that then acts."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from support.virtual import run_virtually
 
+from lookahead.core import relaying
 from lookahead.core.api import Conflict
-from lookahead.core.messages import Park
-from lookahead.core.parking import LOST_RECORD
+from lookahead.core.messages import Park, Part
+from lookahead.core.parking import LOST_RECORD, UNKNOWN_OUTCOME
+from lookahead.core.relaying import Carrier, Collected
 from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.store.base import Ending, Kind, Row
-from lookahead.store.record import Place, place_row
+from lookahead.store.record import Place, carrier_row, part_row, place_row
 
 pytestmark = pytest.mark.quick
 
@@ -94,3 +97,54 @@ async def test_the_first_is_refused_if_an_earlier_script_ended_after_the_park():
 @pytest.mark.parametrize(("first_gone_at", "force"), [(99.0, False), (130.0, True)])
 async def test_it_is_accepted_if_that_script_had_ended_before_the_park_or_with_force(first_gone_at, force):
     assert await parked_at_100(gone_at=[first_gone_at, 100.1])(force) is None
+
+
+def parked_at_a_relay(*states, outcome=False):
+    """Returns `Outcomes` and a run whose relay is in each of these states in turn, and then stays in the last."""
+    key, states = "effect.1.0", list(states)
+    rows = [Row(Kind.INTENT, key, 1, b""), carrier_row(key, 1, 0, Carrier("relay1", "boot", (), "", "link", 1))]
+
+    async def collect(*_):
+        state = states.pop(0) if len(states) > 1 else states[0]
+        if outcome and state == relaying.LOST:  # It has forgotten the call, since that is saved.
+            rows.append(part_row(Part(key, 0, b"paid", True), True))
+        return Collected(0, state)
+
+    store = AsyncMock()
+    store.rows.side_effect = lambda run, kinds, of=None: [
+        it for it in rows if it.kind in kinds and of in (None, it.key)
+    ]
+    store.write.side_effect = lambda batches: rows.extend(row for batch in batches for row in batch.rows)
+    store.unheard.return_value, store.open_intents.return_value = {}, [(key, 1)]
+    queue = Mock(doubts=AsyncMock(return_value=[("run", 1, key, 1)]))
+    relays = Mock(collect=collect, silence_of=lambda carrier: 1000.0)
+    run = SimpleNamespace(id="run", epoch=1, ending=Ending(75, Park(UNKNOWN_OUTCOME, "", key), {}), ended=100.0)
+    return Outcomes(store, queue, None, Mock(runners=[]), relays, None, None), run
+
+
+@pytest.mark.parametrize("silent_looks", [0, 3])
+def test_it_is_refused_if_a_relay_has_woken_and_made_the_call(silent_looks):
+    outcomes, run = parked_at_a_relay(*[relaying.SILENT] * silent_looks, relaying.LOST, outcome=True)
+    with pytest.raises(Conflict, match="has turned up"):
+        run_virtually(outcomes.fence(run, force=False))
+
+
+@pytest.mark.parametrize("state", [relaying.UNSENT, relaying.LOST])
+def test_it_is_accepted_if_the_relay_turns_out_to_have_no_outcome(state):
+    outcomes, run = parked_at_a_relay(relaying.SILENT, state)
+    assert run_virtually(outcomes.fence(run, force=False)) is None
+
+
+@pytest.mark.parametrize("verb", ["cancel", "settle"])
+@pytest.mark.parametrize(("state", "is_freed"), [(relaying.SILENT, True), (relaying.AT_WORK, False)])
+def test_force_frees_a_run_from_a_relay_that_is_gone_for_good(verb, state, is_freed):
+    async def may_retry():
+        try:
+            return await outcomes.actors.require_none("run", "retried") is None
+        except Conflict:
+            return False
+
+    outcomes, run = parked_at_a_relay(state)
+    assert not run_virtually(may_retry())
+    run_virtually(outcomes.fence(run, True) if verb == "settle" else outcomes.actors.confirm_cancelled(["run"], True))
+    assert run_virtually(may_retry()) == is_freed

@@ -18,6 +18,8 @@ DEADLINE = "deadline."
 OUTPUT = "output"
 """The key of a park at output that differs on replay. Settled, the run goes on with what it prints now."""
 
+UNKNOWN_OUTCOME = "this side effect was started, and the run was cut off before its outcome was saved"
+
 VALUE_IN_A_TOOL = (
     'A value of 0, or such as {"returncode": 1, "stdout": ""}, is the command\'s, and the tool goes on. '
     "Any other is the tool's result, and skips the rest of the tool."

@@ -25,6 +25,7 @@ class Kind(IntEnum):
     GONE = 9  # Every process of the script with this number has ended. data: when its runner said so, in Unix time.
     LOOSE = 10  # A `Loose` range of standard output. key: its end. number: its start.
     SETTLED = 11  # An operator has settled the run, so some of its output may be superseded. number: the epoch.
+    # With a side effect's key: an operator has said that the relay which had it is gone too.
     WARNED = 12  # An operator was told that a script or a node had outlived this park. number: the epoch.
     LEFT = 13  # One part of a stream that a gateway read to its end after it had lost the run, laid out like RESULT.
     CARRIER = 14  # The relay that has a try at a call. key: the call's. number: as in `record.carrier_row`.

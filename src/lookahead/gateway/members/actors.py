@@ -66,14 +66,22 @@ class Actors:
             f"may be in flight. Try again later. {_REMEDY}"
         )
 
+    async def give_up_senders(self, run: str) -> None:
+        """Save an operator's word that any silent relay which has a side effect of this run is gone for good."""
+        for key, born in await self._store.open_intents(run):
+            if await self.sender(run, key, born):
+                await self._store.write([Batch(run, -born, [Row(Kind.GONE, key, born, b"")])])
+
     async def confirm_cancelled(self, runs: Sequence[str], force: bool) -> None:
         """Return once no script of these runs can act. With `force`, the operator vouches for those not heard of."""
-        if not (alive := await self.lingering(runs)):
-            return
+        alive = await self.lingering(runs)
         if force:
-            for run, places in (await self._store.unheard(list(alive))).items():
+            for run, places in (await self._store.unheard(list(alive)) if alive else {}).items():
                 gone = [Row(Kind.GONE, "", place.number, b"") for place in places]
                 await self._store.write([Batch(run, -max(place.number for place in places), gone)])
+            for run in runs:
+                await self.give_up_senders(run)
+        if force or not alive:
             return
         run, (runner, *_) = next(iter(alive.items()))
         which = f"run {run} is cancelled, but its script"

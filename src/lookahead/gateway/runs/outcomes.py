@@ -15,7 +15,7 @@ from lookahead.core.api import Conflict
 from lookahead.core.handover import Gone
 from lookahead.core.identity import may_be_early
 from lookahead.core.nodes import Outcome, OutcomeKept, receipt_for
-from lookahead.core.parking import LOST_RECORD
+from lookahead.core.parking import LOST_RECORD, UNKNOWN_OUTCOME
 from lookahead.gateway.members.actors import Actors
 from lookahead.gateway.members.fleet import Fleet, Runner
 from lookahead.gateway.members.relays import Relays
@@ -55,6 +55,13 @@ def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) ->
         return None
     late = {row.number for row in rows if row.kind == Kind.GONE and row.data and float(row.data) > run.ended}
     return next((place for born, place in record.places.items() if born in late and born < max(record.places)), None)
+
+
+def _is_resolved(record: Record, key: str) -> bool:
+    """Tell whether a script would get past this side effect. At a refusal that blames guesses it would park again."""
+    if (parts := record.whole(key)) is None:
+        return key not in record.intents
+    return parts[-1].failure is None and not parts[0].blames_guesses
 
 
 class Outcomes:
@@ -153,6 +160,10 @@ class Outcomes:
             away |= {born: record.places[born] for born in suspects if record.places[born].boot not in heard}
             if key is not None and key in record.intents:
                 alive += filter(None, [await self.actors.sender(run.id, key, record.intents[key])])
+            if force and alive:
+                await self.actors.give_up_senders(run.id)
+            elif not (force or alive) and await self._has_turned_up(run):
+                raise Conflict(f"run {run.id} was not settled: that call's outcome has turned up, and the run goes on")
             if force or not alive:
                 await self._store.write(
                     [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]
@@ -165,6 +176,16 @@ class Outcomes:
             "call. Bring the node back or restart it, find out again whether the call took effect, and settle then. "
             "If its machine is gone for good, add --force",
         )
+
+    async def _has_turned_up(self, run: Run) -> bool:
+        """Tell whether `unpark` is about to resume a run. Its relay may have woken since the operator looked."""
+        park = run.ending.park if run.ending else None
+        if not (park and park.key and park.reason.startswith(UNKNOWN_OUTCOME)):
+            return False
+        record = await self._read(run.id, park.key)
+        if not (record.whole(park.key) and _is_resolved(record, park.key)):
+            return False
+        return any(doubt[0] == run.id for doubt in await self._queue.doubts())
 
     async def _refuse(self, run: Run, why: str) -> NoReturn:
         """Refuse a settlement, and remember that the operator has been told to look at the call again."""
@@ -181,11 +202,7 @@ class Outcomes:
                     log.exception("run %s stays parked, since its record cannot be read", run)
                     await self._queue.judge_doubt(run, epoch, rows, False)
                     continue
-                parts = record.whole(key)
-                resolved = key not in record.intents if parts is None else parts[-1].failure is None
-                if parts and parts[0].blames_guesses:  # The script would only park at this refusal again.
-                    resolved = False
-                if resolved:
+                if resolved := _is_resolved(record, key):
                     log.info("run %s goes on: the outcome of %s has turned up", run, key)
                 await self._queue.judge_doubt(run, epoch, rows, resolved)
 

@@ -103,6 +103,9 @@ class Salvage:
         """Return the relay that has a side effect, if it may yet send it or has an outcome to be saved."""
         carrier = await self._carrier(run, key, born)
         state = (await self._collect(run, carrier, how=relaying.PEEK)).state if carrier else relaying.LOST
+        is_silent = state in (relaying.SILENT, relaying.GIVEN_UP)
+        if is_silent and born in Record(await self._store.rows(run, [Kind.GONE], key)).gone:  # By an operator's word.
+            return None
         return carrier.relay if carrier and state not in (relaying.LOST, relaying.UNSENT) else None
 
     async def _collect(self, run: str, carrier: Carrier, first: int = 0, how: str = "") -> Collected:
