@@ -18,6 +18,12 @@ TEAMS = {"batch": 1, "light": 1, "idle": 1}
 SMALL, ROW = Shape("small", 1, 8, 1, seconds=4, spread=0), Shape("row", 2, 6, 1, seconds=5)
 
 
+@pytest.fixture(autouse=True)
+def no_time_passes_in_a_turn(monkeypatch):
+    """A gate starts fewer guesses after a turn of the loop that took much CPU time."""
+    monkeypatch.setattr("time.thread_time", lambda: 0.0)
+
+
 def started(todo):
     return [it.holder for it in todo if isinstance(it, Start)]
 
@@ -78,7 +84,8 @@ def test_a_batch_leaves_room_for_another_teams_guesses(cancellable, seed):
 
 def test_a_team_that_comes_after_a_batch_looks_ahead_once_runs_of_that_have_ended():
     cluster, runs = run_virtually(beside_a_batch(False, 0, batch_at=1, light_at=15, seconds=150))
-    assert max(look.live for look in cluster.looks[:60]) < 1.5 * 200 and cluster.looks[59].busy == 200
+    assert max(look.live for look in cluster.looks[:60]) < 1.5 * 200
+    assert fmean(look.busy for look in cluster.looks[8:60]) > 0.99 * 200
     assert median(run.took for run in runs[:5]) > 30 and median(run.took for run in runs[-15:]) < 7
 
 
@@ -86,6 +93,62 @@ def test_a_team_that_comes_after_a_batch_looks_ahead_once_runs_of_that_have_ende
 def test_a_team_that_comes_after_a_batch_looks_ahead_at_once():
     _, runs = run_virtually(beside_a_batch(False, 0, batch_at=1, light_at=10, seconds=5))
     assert median(run.took for run in runs) < 7
+
+
+@pytest.mark.parametrize("gateways", [2, 3])
+def test_a_batch_that_lands_on_an_idle_quota_does_not_wait_behind_its_first_runs_guesses(gateways):
+    async def scenario():
+        cluster = Cluster(200, gateways)
+        await asyncio.sleep(2)
+        for _ in range(1000):
+            cluster.submit(ROW, is_batch=True)
+        await asyncio.sleep(15)
+        return cluster
+
+    cluster = run_virtually(scenario())
+    assert not cluster.waits_behind_guesses and cluster.looks[11].busy == 200
+
+
+def test_a_batch_that_stops_short_of_the_quota_soon_guesses_and_others_never_stop():
+    quota, batch = Quota(Limit(100)), Owner(program="batch")
+    quota.guess("row", "row", 0, 1.0, owner=batch)
+    quota.guess("other", "other", 0, 1.0)
+    for now, live in (0, 0), (1, 10), (2, 14):
+        quota.landing.note([batch], live, 100, now)
+        assert started(quota.step(now)) == ["other"] * (now == 0)
+    assert quota.wake_at(2) == 2.5 and started(quota.step(2.5)) == ["row"]
+
+
+async def chains_beside(slots, teams):
+    """Return a cluster in which a batch of chains lands beside teams that each submit a small run every 20 s."""
+    cluster = Cluster(slots, 1, weights={"batch": 1} | {f"team{n}": 1 for n in range(teams)}, gap=0.25)
+    for second in range(1, 45):
+        await asyncio.sleep(1)
+        for number in range(teams):
+            if (second + number) % 20 == 2:
+                cluster.submit(SMALL._replace(name=f"small{number}"), f"team{number}")
+        for _ in range(1000 * (second == 15)):
+            cluster.submit(Shape("chain", 3, seconds=4), "batch", is_batch=True)
+    return cluster
+
+
+@pytest.mark.parametrize(("slots", "teams", "used"), [(8, 1, 0.95), (40, 5, 0.95), (160, 20, 0.7)])
+def test_little_of_a_quota_idles_as_room_for_other_teams(slots, teams, used):
+    cluster = run_virtually(chains_beside(slots, teams))
+    assert fmean(look.busy for look in cluster.looks[100:]) > used * slots
+
+
+def test_a_batch_keeps_its_own_share_though_that_is_less_than_the_reserve():
+    async def scenario():
+        cluster = Cluster(160, 1, weights={"batch": 1, "wide": 30}, gap=0.25)
+        await asyncio.sleep(1)
+        cluster.submit(Shape("wide", 1, 1500, seconds=4), "wide")
+        await asyncio.sleep(15)
+        rows = [cluster.submit(Shape("chain", 3), "batch", is_batch=True) for _ in range(100)]
+        await asyncio.sleep(5)
+        return rows
+
+    assert sum(row.first_call < 2 for row in run_virtually(scenario())) == 5
 
 
 def test_a_batch_that_mostly_does_other_work_still_fills_the_quota():

@@ -25,6 +25,7 @@ from lookahead.quota.backlog import SURE, Backlog
 from lookahead.quota.congestion import Congestion, Scope
 from lookahead.quota.estimates import Estimates, Tokens, Weight
 from lookahead.quota.fairness import ANYONE, LAST, FairQueue, Owner
+from lookahead.quota.landing import Landing
 from lookahead.quota.limit import SLOWEST_SECONDS, Limit
 from lookahead.quota.orphans import Orphans
 from lookahead.quota.patrons import Patrons
@@ -158,7 +159,8 @@ class Quota(Generic[H]):
         self._hoping_keys: Counter[int] = Counter()  # The same, by the keys of their scopes.
         self._sure: Counter[Owner] = Counter()  # Those of them that are sure.
         self.backlog = Backlog()  # Tell it how long the queue of runs is.
-        self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since the backlog forbids them.
+        self.landing = Landing()  # Tell it of the batches that are starting.
+        self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since one of those two forbids them.
         self._guessing: dict[H, _Claim] = {}
         self._orphans, self._turnover = Orphans(), Turnover()
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
@@ -412,7 +414,7 @@ class Quota(Generic[H]):
                 break
             holder = self._hoping.best()
             claim = self._claims[holder]
-            if self.backlog.forbids(claim.run, claim.odds, now):
+            if claim.owner in self.landing.owners or self.backlog.forbids(claim.run, claim.odds, now):
                 self._shelve(holder)
                 continue
             if has_rates and not self._rates.admits_guess(claim.weight, self._pace(now)):
@@ -460,10 +462,10 @@ class Quota(Generic[H]):
         self._shelved[holder] = self._claims[holder]
 
     def _review_shelf(self, now: float) -> None:
-        """Put a batch's doubtful guesses back in line, once the quota has had slots to spare for long enough."""
+        """Put a batch's guesses back in line, once it has landed or the quota has long had slots to spare."""
         if self._asking or self.hold_guesses:
             self.backlog.note_full(now)
-        elif self._shelved and now >= self.backlog.full_until:
+        if self.landing.end(now) or (self._shelved and not self.landing.owners and now >= self.backlog.full_until):
             for holder, claim in list(self._shelved.items()):
                 self.rank(holder, claim.odds)
 
@@ -503,7 +505,7 @@ class Quota(Generic[H]):
         if self._asking and self._orphans.seats_to_leave(now):
             times.append(self._orphans.next_change())
         if self._shelved:
-            times.append(self.backlog.full_until)
+            times.append(self.landing.ends_at if self.landing.owners else self.backlog.full_until)
         if self._paced_to >= now and self._may_guess():
             times.append(self._paced_to + _PACE_TICK)
         if self._hoping and (self._is_rationed or self._is_congested):

@@ -71,20 +71,24 @@ class Guessers:
     """How many slots each team's guesses have lately wanted, at all gateways."""
 
     def __init__(self) -> None:
-        self._means: dict[str, float] = {}
+        self.levels: dict[str, tuple[float, float]] = {}  # The mean, and a level that rises faster than it fades.
         self._at = -math.inf
 
     def note(self, guesses: Mapping[str, int], now: float) -> None:
         seconds, self._at = min(1.0, now - self._at), now
-        for team in {*self._means, *guesses}:
-            mean, count = self._means.pop(team, 0.0), guesses.get(team, 0)
-            mean = count + (mean - count) * math.exp(-seconds / (_RISING_SECONDS if count > mean else _FADING_SECONDS))
-            if count or mean > _TRACE:
-                self._means[team] = mean
+        rising, fading = math.exp(-seconds / _RISING_SECONDS), math.exp(-seconds / _FADING_SECONDS)
+        for team in {*self.levels, *guesses}:
+            (mean, level), count = self.levels.pop(team, (0.0, 0.0)), guesses.get(team, 0)
+            level = count + (level - count) * (rising if count > level else fading)
+            if count or level > _TRACE:
+                self.levels[team] = count + (mean - count) * fading, level
 
-    def room(self) -> dict[str, float]:
-        """Return the slots to leave for each team that has guessed. They come in bursts, so that is over the mean."""
-        return {team: mean + _BURSTS * math.sqrt(mean) for team, mean in self._means.items()}
+    def room(self, spare: float, but: str) -> dict[str, float]:
+        """Return the slots to leave for each other team's guesses: its mean, and up to `spare` in all for bursts."""
+        others = {team: levels for team, levels in self.levels.items() if team != but}
+        bursts = {team: level - mean + _BURSTS * math.sqrt(level) for team, (mean, level) in others.items()}
+        part = spare / max(spare, sum(bursts.values()))
+        return {team: mean + part * bursts[team] for team, (mean, _) in others.items()}
 
 
 class _Use:

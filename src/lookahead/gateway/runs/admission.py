@@ -5,7 +5,8 @@ Guesses do not count, since they give way. A full quota still lets in the runs o
 of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
 
 No guess starts in a quota that seats fill, so one team's batch would cost all others their lookahead. While those have
-guesses, a batch starts only as many runs as leave them room, within their shares.
+guesses, a batch starts only as many runs as leave them room, within their shares. That room partly idles, so it
+is left only in a large quota, and never out of the batch's own share.
 
 A quota can also be full of sure guesses, as when its provider is slow. One more run of a program whose live runs have
 many of those waiting would only take slots from them. It stays queued, for part of the time that such runs gain.
@@ -36,6 +37,7 @@ _START_SECONDS = 3.0  # For so long, a new script that has not yet needed a quot
 _PATIENCE = 0.5  # Of the seconds that a program's runs gain from lookahead.
 _FEWER = 0.8
 _BATCH = 32  # Queued runs of one line.
+_LARGE, _FOR_BURSTS = 150, 1 / 8  # In a quota of fewer slots, room for guesses would idle over a fifth of them.
 _CALLING, _QUIET_SECONDS = 0.8, 15.0  # If fewer of the live runs have a call for so long, their seats waste the quota.
 _UNSEATED = 16  # Under a limit by the minute, so many runs may wait at a gateway for their seats.
 
@@ -45,6 +47,7 @@ class Room(NamedTuple):
     slots: float  # Of the whole quota.
     owed: Mapping[str, int] = {}  # The runs that it may add even so, of each team whose calls do not fill its share.
     for_batches: Mapping[str, int] = {}  # The most that it may add of each team's batches, whatever the others say.
+    least: Mapping[str, int] = {}  # That does not bind a team with fewer runs going than this.
 
 
 class _Starting(NamedTuple):
@@ -52,6 +55,10 @@ class _Starting(NamedTuple):
     team: str
     needed: Container[str | None] = ()  # The quotas that it has needed so far.
     until: float = math.inf
+
+
+def _owner_of(line: Line) -> Owner:
+    return Owner(line.submitter, line.program, line.priority, line.team)
 
 
 class _Team:
@@ -64,14 +71,14 @@ class _Team:
         self._programs = Counter(line.owner for line in lines)
         self._submitters = Counter(owner[0] for owner in self._programs)
         self._wanted: Counter[int] = Counter()
-        self._in_all = self._going.total()
+        self.going = self._going.total()
         for line in lines:
             self._owners[line.owner] += self._going[line]
             self._wanted[line.priority] += line.running + line.queued
 
     @property
     def is_far_over(self) -> bool:
-        return self._in_all > 2 * self._size
+        return self.going > 2 * self._size
 
     def is_due(self, line: Line) -> bool:
         left = self._size - sum(wanted for priority, wanted in self._wanted.items() if priority > line.priority)
@@ -79,7 +86,7 @@ class _Team:
         return self._owners[line.owner] < part or self._going[line] + 1 <= part / self._programs[line.owner]
 
     def add(self, line: Line) -> None:
-        self._in_all += 1
+        self.going += 1
         self._going[line] += 1
         self._owners[line.owner] += 1
 
@@ -89,7 +96,7 @@ class Crowd:
 
     def __init__(self, room: Room, lines: Sequence[Line], weights: Mapping[str, float] | None = None) -> None:
         self._room, self._lines, self._owed = room.runs, set(lines), Counter(room.owed)
-        self._for_batches = dict(room.for_batches)
+        self._for_batches, self._least = dict(room.for_batches), Counter(room.least)
         by_team = defaultdict(list)
         for line in lines:
             by_team[line.team].append(line)
@@ -99,7 +106,8 @@ class Crowd:
         self._teams = {team: _Team(max(1, int(parts[team])), its) for team, its in by_team.items()}
 
     def admits(self, line: Line) -> bool:
-        if line in self._lines and line.queued >= _BATCH and self._for_batches.get(line.team, 1) <= 0:
+        is_held = line in self._lines and line.queued >= _BATCH and self._for_batches.get(line.team, 1) <= 0
+        if is_held and self._teams[line.team].going >= self._least[line.team]:
             return False
         if line not in self._lines or self._room > 0 or self._owed[line.team] > 0:
             return True
@@ -147,8 +155,9 @@ class Admission:
             for quota, room in self._rooms(batches={it.team for it in lines if it.queued >= _BATCH}).items()
         ]
         crowds += [places] if places else []
+        self._note_landing(lines)
         swamped = self._swamped()
-        kept = {line for line in lines if Owner(line.submitter, line.program, line.priority, line.team) in swamped}
+        kept = {line for line in lines if _owner_of(line) in swamped}
         kept = set(filter(self._can_wait, kept))
 
         def admit(line: Line) -> bool:
@@ -159,6 +168,16 @@ class Admission:
             return True
 
         return self._turns.deal(lines, most, admit, weights, places.take if places else lambda _: True)
+
+    def _note_landing(self, lines: Sequence[Line]) -> None:
+        """Tell each quota whose guesses cannot be taken back of the batches that may be about to fill it."""
+        for pool in (share.pool for share in self._peers.shares):
+            if pool.kind == "slots" and not pool.cancellable:
+                its = [line for line in lines if self.programs[line.program].may_need(pool.quota)]
+                live, batches = sum(it.running for it in its), [it for it in its if it.queued >= _BATCH]
+                if batches and live + sum(it.queued for it in batches) > pool.total:
+                    gate = self._peers.hub.gates[pool.quota]
+                    gate.quota.landing.note(map(_owner_of, batches), live, pool.total, gate.now())
 
     def _swamped(self) -> set[Owner]:
         quotas = (share.pool.quota for share in self._peers.shares if share.pool.kind == "slots")
@@ -204,9 +223,9 @@ class Admission:
                 runs = _UNSEATED - demand.runs_waiting
             if share.pool.kind == "slots":  # It comes before the quota's rates.
                 rooms[quota] = Room(runs, share.pool.total, {} if one_by_one else self._owed(share, gateways))
-                if batches:
+                if batches and share.pool.total >= _LARGE:
                     most = self._for_batches(share, demand, reported, wants, gateways, set(batches))
-                    rooms[quota] = rooms[quota]._replace(for_batches=most)
+                    rooms[quota] = rooms[quota]._replace(for_batches=most, least=self._own_shares(share, most))
             else:
                 room = rooms.get(quota, Room(runs, math.inf))
                 rooms[quota] = room._replace(runs=min(runs, room.runs))
@@ -225,16 +244,29 @@ class Admission:
             return {}
         unjoined = sum(each.until == math.inf for each in starting)
         added = demand.needed + demand.empty_seats + max(unjoined, demand.runs_waiting) - reported.seats
-        rooms, guesses = {}, share.guessers.room()
-        wanted = {team: needed[team] + guesses.get(team, 0) for team in {*needed, *guesses}}
+        # Where guesses have a part of the reserve, more runs than there are free slots would be seated on credit.
+        limit = self._peers.hub.gates[share.pool.quota].quota.limit
+        free_here = share.size - demand.floor - max(unjoined, demand.runs_waiting)
+        is_lent = limit.on_credit and not limit.cancellable and demand.guesses_waiting
+        rooms = {}
         for team in teams:
+            guesses = share.guessers.room(_FOR_BURSTS * total, but=team)
+            wanted = {it: needed[it] + guesses.get(it, 0) for it in {*needed, *guesses}}
             shares = fill(total, wanted | {team: total}, self._peers.weights)
             # A team whose needed calls take much of the quota has a batch too.
-            guessers = [it for it in guesses if it != team and needed[it] < min(shares[it], total / 4)]
+            guessers = [it for it in guesses if needed[it] < min(shares[it], total / 4)]
             if for_guesses := sum(shares[it] - needed[it] for it in guessers):
                 free = total - share.pool.reserve - for_guesses - seats
                 rooms[team] = math.ceil(free / gateways / 2) - max(0, added)  # Half, since reports are late.
+                rooms[team] = min(rooms[team], free_here) if is_lent else rooms[team]
         return rooms
+
+    def _own_shares(self, share: Share, teams: Collection[str]) -> dict[str, int]:
+        """Return the seats that each of these teams would get if every team that uses the quota wanted them all."""
+        users = {*teams, *share.needed_by_team, *share.guessers.levels}
+        seats = share.pool.total - share.pool.reserve
+        parts = fill(seats, dict.fromkeys(users, seats), self._peers.weights)
+        return {team: math.ceil(part) for team, part in parts.items()}
 
     def _owed(self, share: Share, gateways: int) -> dict[str, int]:
         """Return how many runs this gateway may add for each team whose needed calls fall short of its due slots.
