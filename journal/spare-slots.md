@@ -98,3 +98,24 @@ A second cause was a sum: each call that asked for a clear try added its time to
 Live runs tripled, and their seats pushed the guesses out. Holding runs back whenever guesses wait would make a chain slower than plain Python. So a run is held only behind its own program's sure guesses, and for at most half of what such runs gain.
 With a provider five times slower for a minute, live runs peak at 250 for 340, up to 107 are queued, and the median run takes 76 s for 85 s. So only part of the backlog stays queued.
 On a cluster, the gateway with the lowest estimate of the gain took two thirds of all runs. It now leaves them to gateways that have fewer.
+
+## What a second look found
+
+A model that had not written these rules tried them with small quotas, many teams, uneven weights and batches of chains.
+
+| Load | As first built | Now | What changed |
+|---|---|---|---|
+| 3,000 runs land on 600 idle slots, at 2, 3 and 6 gateways | 275 to 543 needed calls wait behind guesses, for up to 1.2 s | 0 | The batch holds its guesses while it lands |
+| Chains beside five teams that guess, at 40 slots | No run of the batch ends in 120 s, and 44% of the slots are in use | 100% in use | No room is left below 150 slots, and a batch always keeps its own share |
+| Chains beside one run every 40 s, at 8 slots | 48% in use | 100% | The same |
+| Chains beside 25 such teams, at 160 slots | 47% in use, with only the changes above | 67% | The room above the teams' means is at most an eighth of the quota |
+| A batch beside one team, at 200 slots | 3 needed calls wait up to 0.07 s, on one seed of three | 0 on four | While the reserve is lent, a gateway adds no more of a batch than it has free slots |
+
+**The landing was an old fault.** With the same model of claims, the code before these rules had 293 to 438 such waits, of up to 9.5 s.
+One gateway's first runs filled the quota with guesses before the others' runs had asked for seats. Holding guesses for as long as a queue is long would cost a batch with few runners all its lookahead,
+so they are held only while the live runs grow fast enough to fill the quota in 30 s. A batch that permits let in more slowly can still wait behind its own guesses.
+
+**The batch starved** because the reserve came out of its share alone. In a small quota the other teams now run in order beside a batch, as they did before.
+At 600 slots, the other teams' median run is still 4.8 s, with 561 slots in use.
+
+We also tried to end the credit while a batch runs. That left 10.7% of 200 slots idle, against 8.5%. Bursts of 14 single runs at 400 slots waited behind no guess, with credit or without.
