@@ -357,3 +357,9 @@ A sample of 131 tests from those folders was also run with the detectors as ship
 
 The two fixes for a shadow that makes no plan are sound as read. A fork's end is noticed from the moment that it connects, and the rests between tries double, so one that can never load costs little.
 A pass that is always at work still ends at its limit on CPU. Neither fix can change a result. The refusal of a half-done import was run only on Python 3.11.
+
+## A read that is lost with a paused runner
+
+`test_a_runner_paused_past_its_takeover_wakes_up_and_changes_nothing` wanted each question asked once. That held while a gateway sent, and saved, the lookups that follow a side effect to
+the same server. Now the runner's session saves every read, so the answer that comes during the pause is lost with it and asked again, as a model's answer already was. The test now wants
+exactly that one repeat, and that its first answer is never used. It costs one more call for each such read in flight on a lost runner.

@@ -132,7 +132,9 @@ def test_a_runner_paused_past_its_takeover_wakes_up_and_changes_nothing(clustere
     clustered.scripts.sim.release()
     printed = clustered.finish().splitlines()
     assert len(printed) == 7
-    assert printed == [call["result"] for call in clustered.calls("ask")]
+    answers = [call["result"] for call in clustered.calls("ask")]
+    assert answers.pop(2) not in printed  # It came while the runner was paused, so it was neither saved nor used.
+    assert printed == answers
     assert printed == [call["args"]["text"] for call in clustered.calls("notify")]
 
 
