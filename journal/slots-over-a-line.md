@@ -53,3 +53,23 @@ If the script leaves first, both gateways charge by name. A team with a budget i
 - A runner that restarts may have left calls at a relay. If its gateway is lost too, its slots now rest for the longest call, even under a cancellable quota.
 
 A runner sends reads itself, with keys that it has. So a gateway can bound what it grants and clamp what it is told, but cannot see a request that a runner sends without asking.
+
+## What a second reader found
+
+A model that had not written this put loads on real clusters, with a mock provider that counts its own calls, and killed, paused and drained nodes.
+
+| Load | Result |
+|---|---|
+| 12 slots, cancellable or not, 13 faults | Never over 12. The load came back after each. Usage had 733 and 330 calls, where the server had 730 and 328. |
+| `lookahead chaos --no-cancellable`, 14 faults | All promises kept. No run parked. |
+| 100 requests a minute, 5 faults | At most 97 in a minute. Usage was exact. |
+| A budget of 30,000 tokens, 4 faults | 30,058 spent. |
+| `bench` with 1% of streams cut and 1% of calls failed | 38 runs, none wrong. 17 of 2,863 needed calls waited behind a guess, for 0.8 s at most, on a crowded machine. |
+| 20 runs, four at a time on three runners, at a site that gave 41 busy pages | None reached a script. Two runs parked, each at a 500 beside guesses. |
+| 4 slots, not cancellable, runners and relays killed together | **The server had 8 calls.** |
+
+In the last, the gateway took a dead or restarted relay's "I have no such try" for the end of the call. Now a relay frees such a slot only if it has read the whole answer, or never sent
+the request. Otherwise the slot rests as that of a dead runner's own call does, and the same load stays at 4.
+
+Eight tests on the virtual clock failed when `SESSIONS_AT_RUNNERS` put them across a wire. All were the fixture's faults. It carried no lessons, left out charges by name,
+switched providers only at the gateway, and read figures that were still on their way.
