@@ -44,7 +44,7 @@ The times in order are the calls' times added to a run with an instant model.
 
 | Seen | Cause |
 |---|---|
-| Each MCP lookup had another key than the shadow's: 17 went unused | `await asyncio.to_thread(ask)` counted as a wait. A job that ends on a call is now that call, if the loop is idle. |
+| Each MCP lookup had another key than the shadow's: 17 went unused | `await asyncio.to_thread(ask)` counted as a wait. A job that ends on a call is now that call, if the script awaits nothing else. |
 | gRPC: 14.7 s, with 16 wasted calls | The channel's socket counted as a send by unknown C code, and lanes took the search for a side effect. With both mended it took 3.1 s. |
 | gRPC: 3.1 s | The snapshot was taken in the search, before the library's loop had begun, so that loop ran natively. |
 | A pass stopped at the first marked command | It had to import the runtime's module for it, and met the write of its bytecode. |
@@ -70,4 +70,5 @@ It compared small scripts with plain Python, while the first model call was held
 Nothing broke in: six kills and resumes among marked and rehearsed commands; a team's enclosure, also with its runner killed; MCP and gRPC writes that were concurrent, cancelled, streamed or fatal; an idle
 child that wakes; `DataFrame.apply` over equal labels; and 20 mixes of SQLite's journal modes with a server that reads now and then.
 
-The rule for `asyncio.to_thread` hid no timer, signal, thread or blocked lock before or beside the job. One gap is older than it: if `asyncio.wait` times out on a call that then ends, the next lookup can predate that timeout.
+The rule for `asyncio.to_thread` hid another task's wait for a bare future, so three lookups of three were stale where none had been. It now holds only if the script has no other task as
+it awaits the job. Beside a call that a task makes itself, such a wait can be missed as before.

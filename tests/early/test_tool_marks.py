@@ -378,22 +378,19 @@ print(text(ask("b")))
 
 
 JOB = """
-import asyncio, concurrent.futures, sys, time
+import asyncio, concurrent.futures, threading
 from unittest.mock import MagicMock
 from lookahead.script.ordering import blocking
 
-is_awaited, has_waited = map(eval, sys.argv[1:])
-waits = MagicMock()
-waits.steps.strands.of().watch.has_waited = has_waited
+(waits := MagicMock()).steps.main_thread = threading.get_ident()
+waits.steps.strands.of().watch.has_waited = {has_waited}
 blocking._futures(waits, concurrent.futures)
 
-def job():
-    while is_awaited and not blocking._is_loop_idle():
-        time.sleep(0.001)
+async def beside():
+    await asyncio.Future()
 
 async def main():
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        await asyncio.to_thread(job) if is_awaited else pool.submit(job).result()
+    {line}
 
 asyncio.run(main())
 print(*(name for name, _, options in waits.method_calls if options.get("for_main")))
@@ -401,10 +398,19 @@ print(*(name for name, _, options in waits.method_calls if options.get("for_main
 
 
 @pytest.mark.parametrize(
-    ("is_awaited", "has_waited", "told"), [(True, False, "restart"), (True, True, "happens"), (False, False, "")]
+    ("line", "has_waited", "told"),
+    [
+        ("await asyncio.to_thread(int)", False, "restart"),
+        ("await asyncio.to_thread(int)", True, "happens"),
+        ("task = asyncio.create_task(asyncio.Event().wait()); await asyncio.to_thread(int)", False, "restart"),
+        ("task = asyncio.create_task(beside()); await asyncio.to_thread(int)", False, ""),
+        ("await asyncio.gather(asyncio.to_thread(int))", False, ""),
+        ("await asyncio.get_running_loop().run_in_executor(None, int)", False, ""),
+    ],
 )
-def test_awaiting_a_job_that_ends_on_a_call_is_no_wait(scripts, is_awaited, has_waited, told):
-    outcome = scripts.plain(scripts.write(JOB), str(is_awaited), str(has_waited))
+def test_to_await_only_a_job_that_ends_on_a_call_is_no_wait(scripts, line, has_waited, told):
+    """Where the script's code may run meanwhile, it may also wait for something, which must not be hidden."""
+    outcome = scripts.plain(scripts.write(JOB.format(line=line, has_waited=has_waited)))
     assert outcome.stdout == f"{told}\n", outcome.stderr
 
 

@@ -33,6 +33,7 @@ _STAND_INS = {"lookahead.core.locks"} | {
     children.lent_pipes files.uses inputs.polls threads.locks threads.races""".split()
 }
 """The modules whose frames may lie between the script's call and a built-in that waits."""
+_FEW_JOBS = 8  # With more, the script is not awaiting one alone, and a look at all its tasks for each would be slow.
 _counted: set[str] = set()
 """The methods that wait, by qualified name. Any of the runtime's frames may lie between one and its caller."""
 _WAIT_FOR_CALLS = frozenset(
@@ -158,6 +159,7 @@ def _futures(waits: Waits, futures: Any) -> None:
     from weakref import WeakValueDictionary
 
     jobs: WeakValueDictionary[int, Any] = WeakValueDictionary()  # The script's own, as against a package's.
+    alone: WeakValueDictionary[int, Any] = WeakValueDictionary()
 
     @wrap(futures.Future, "set_running_or_notify_cancel")
     def _(begin: Any, future: Any) -> Any:
@@ -171,7 +173,7 @@ def _futures(waits: Waits, futures: Any) -> None:
             waits.goes_on()
             if _has_only_waited(waits, future):
                 waits.happens(for_main=True)
-            elif _is_loop_idle():  # A task awaits the job, as by `to_thread`. That is like awaiting its call.
+            elif identity(future) in alone:  # To await the job was to await its call.
                 waits.restart(for_main=True)
         return method(future, *args, **kwargs)
 
@@ -182,17 +184,19 @@ def _futures(waits: Waits, futures: Any) -> None:
     def _(initialise: Any, future: Any) -> None:
         initialise(future)
         if origin.modules() <= {"asyncio", "concurrent"} and origin.users_frame():
+            if get_ident() == waits.steps.main_thread and len(jobs) < _FEW_JOBS and _is_awaited_alone():
+                alone[identity(future)] = future
             jobs[identity(future)] = future
 
 
-def _is_loop_idle() -> bool:
-    """Tell whether the main thread is in an event loop that has nothing to do."""
-    names = set()
-    with origin.main_frame() as frame:
-        while frame and not origin.is_users(frame.f_code.co_filename):
-            names.add(frame.f_code.co_qualname)
-            frame = frame.f_back
-    return "BaseEventLoop._run_once" in names and "Handle._run" not in names and "EpollSelector.select" in names
+def _is_awaited_alone() -> bool:
+    """Tell whether `to_thread` is making this job, and the script has no other task that could wait meanwhile."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") != "asyncio.threads":
+        frame = frame.f_back
+    others = frame and (asyncio := sys.modules["asyncio"]).all_tasks() - {asyncio.current_task()}
+    codes = (getattr(task.get_coro(), "cr_code", None) for task in others or ())
+    return bool(frame) and all(code and not origin.is_users(code.co_filename) for code in codes)
 
 
 def _select(waits: Waits, select: Any) -> None:
