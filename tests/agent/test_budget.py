@@ -80,16 +80,19 @@ def test_a_chain_costs_next_to_nothing_and_its_end_is_seen_at_once(machine):
     assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
 
 
-def test_the_shadow_of_a_known_chain_stops_but_for_a_look_from_each_new_line(machine):
-    budget, passes = budget_with(machine, 0, is_chain=True), 0
-    while budget.rest() < 3600:
-        budget.passed(0.05, has_found=False)
-        passes += 1
-    assert passes == 4 and budget.is_on_chain() and not budget.allows_trial()
+def test_the_shadow_of_a_known_chain_looks_when_its_age_has_doubled_and_from_each_new_line(machine):
+    budget, born, looks = budget_with(machine, 0, is_chain=True), machine.now, [0]
+    while (age := machine.now - born) < 7200:
+        machine.now += CALL_SECONDS
+        if age + CALL_SECONDS - looks[-1] >= budget.rest():
+            budget.passed(0.05, has_found=False)
+            looks.append(age + CALL_SECONDS)
+    assert all(later == 2 * earlier for earlier, later in zip(looks[4:], looks[5:], strict=False)) and looks[-1] > 3600
+    assert budget.is_on_chain() and not budget.allows_trial()
     budget.reached("script.py:9")
     assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
     budget.reached("script.py:9")
-    assert budget.rest() > 3600
+    assert budget.rest() >= 3600
 
 
 def test_a_known_chain_that_gains_after_all_is_no_chain(machine):

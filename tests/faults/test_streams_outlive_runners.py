@@ -140,6 +140,16 @@ def test_a_line_that_writes_its_streams_to_an_open_shared_file_never_passes_for_
     assert model.heard == prompts
 
 
+def test_a_stream_that_went_into_a_shared_file_is_followed_while_its_relay_reads_on(clustered, model):
+    path = start_writing(model, ["used"], "w")
+    clustered.crash()
+    clustered.resume()
+    wait_until(lambda: len(model.heard) > 1 or str(clustered.seen()).count("used1.1") > 1)
+    model.goes_on.set()
+    clustered.finish()
+    assert path.read_text().split() == ["used1.0", "used1.1", "used1.2"] and model.heard == ["used"]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="only appends count as a use of the answer, so it parks later")
 def test_a_stream_that_went_into_a_shared_file_is_not_asked_again_after_its_relays_death(clustered, model):
     start_writing(model, ["used"], "w")

@@ -90,6 +90,14 @@ def test_asking_a_cut_stream_again_forgets_what_followed_from_it_unless_that_was
     assert [one.has_consequences for one in past_of(request(1), request(2)).root.ordered] == [True, False]
 
 
+@pytest.mark.parametrize(("waker", "expected"), [(7, [True, False]), (8, [False, True]), (9, [False, False])])
+def test_a_tasks_blocking_call_is_a_consequence_of_the_stream_that_this_task_reads(waker, expected):
+    streams = [request(number)._replace(ordered=False, strand=6 + number) for number in (1, 2)]
+    wakes = trail.Woke((1, False), 7), trail.Woke((2, False), 8)
+    past = past_of(*streams, *wakes, request(3), trail.Woke((3, True), waker))
+    assert [past.steps[number].has_consequences for number in (1, 2)] == expected
+
+
 @pytest.mark.parametrize(
     "sent", [trail.Strayed(2, "a socket"), Step(3, 0, False, trail.OUTSIDE, "socket", "k", "", "", "k", 0)]
 )

@@ -7,6 +7,7 @@ import math
 import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from functools import partial
 from typing import Any
 
 from lookahead.calls.bookings import Sleep
@@ -408,22 +409,31 @@ class Session(Context[Flight]):
         if is_used or _has_fed(need, start, self._record.intents):
             failure = Failure("ours", _CUT if is_used else _FEED_CUT)
             self._ask_around(self._finish_stream(need.key, start, failure))
+        elif need.may_write_unseen:
+            self._ask_around(self._finish_or_ask_afresh(need, start))
         else:
-            self._restarted.add(need.key)
-            self.stream_failed_at = time.monotonic()  # So another failure can be kept from the script.
-            self.recorder.forget(need.key, lambda: self._start(need))
+            self._ask_afresh(need)
+
+    def _ask_afresh(self, need: Need) -> None:
+        self._restarted.add(need.key)
+        self.stream_failed_at = time.monotonic()  # So another failure can be kept from the script.
+        self.recorder.forget(need.key, lambda: self._start(need))
+
+    async def _finish_or_ask_afresh(self, need: Need, start: list[Part]) -> None:
+        """The start may be in a file with no note of that, so a relay's rest is better than another answer."""
+        if not await self._sequels.begin(need.key, start, False, partial(self._cut, need.key, Failure("ours", _CUT))):
+            self._ask_afresh(need)
 
     async def _finish_stream(self, key: str, start: list[Part], failure: Failure) -> None:
         """A relay may have the rest after all."""
-
-        def cut(number: int) -> None:
-            self.send(Arrived(Part(key, number, b"", True, None, failure)))
-            self.recorder.after(lambda: self.send(Kept(key, number)))
-
-        if not await self._sequels.begin(key, start, False, cut):
+        if not await self._sequels.begin(key, start, False, partial(self._cut, key, failure)):
             for part in start:
                 self.send(Arrived(part))
-            cut(len(start))
+            self._cut(key, failure, len(start))
+
+    def _cut(self, key: str, failure: Failure, number: int) -> None:
+        self.send(Arrived(Part(key, number, b"", True, None, failure)))
+        self.recorder.after(lambda: self.send(Kept(key, number)))
 
     def _park(self, park: Park) -> None:
         self.send(park)

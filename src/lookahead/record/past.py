@@ -246,6 +246,10 @@ class Past:
             self._unread = entry.value
         elif kind is Step:
             self._follow_step(entry)
+        elif kind is trail.Woke and type(entry.wait) is tuple and (read := self._open_reads.get(entry.strand)):
+            awaited = self.steps.get(entry.wait[0], self.root).step
+            if awaited.ordered and awaited.number > read.step.number:  # A task's blocking call names no strand.
+                self._note_consequences(entry.strand)
         elif kind is trail.Attempt:
             self._unread = ()
         if (kind is Input and is_passing_time(entry.kind) and entry.stretch >= 0) or (

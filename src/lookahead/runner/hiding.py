@@ -103,9 +103,9 @@ def _cover_folder(folder: str, secret: str) -> None:
                 target.mkdir()
                 _mount(os.fsencode(source), str(target), None, _BIND | _RECURSIVE)
             elif secret not in name and not name.startswith("tmp"):  # Else it may be an editor's copy, or ours.
-                target.touch()
+                os.mknod(target)
                 _mount(os.fsencode(source), str(target), None, _BIND)
-    Path(folder, secret).touch()
+    os.mknod(Path(folder, secret))  # A file that was just open for writing can make the next step fail as busy.
     _mount(None, folder, None, _BIND | _AGAIN | _READ_ONLY)
     os.close(below)
 

@@ -441,7 +441,7 @@ class Response:
             bool(self._step.write),
             self._visit.call_id(),
             track=self._steps.strands.current().track,
-            may_write_unseen=not self._is_replayed and parts.files.handles.may_write_unseen(),
+            may_write_unseen=parts.files.handles.may_write_unseen(self._is_replayed),
         )
         if call.quota in parts.tools.limited:
             need = need._replace(own=None if relayed else request, reading=idle_slots.reading(call.quota))
