@@ -1,5 +1,6 @@
 """What a shadow may spend at each price of a core, on a clock that the tests move."""
 
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -87,7 +88,7 @@ def test_the_shadow_of_a_known_chain_looks_when_its_age_has_doubled_and_from_eac
         if age + CALL_SECONDS - looks[-1] >= budget.rest():
             budget.passed(0.05, has_found=False)
             looks.append(age + CALL_SECONDS)
-    assert all(later == 2 * earlier for earlier, later in zip(looks[4:], looks[5:], strict=False)) and looks[-1] > 3600
+    assert all(later == 2 * earlier for earlier, later in pairwise(looks[4:])) and looks[-1] > 3600
     assert budget.is_on_chain() and not budget.allows_trial()
     budget.reached("script.py:9")
     assert not budget.is_on_chain() and budget.rest() < CALL_SECONDS / 20
