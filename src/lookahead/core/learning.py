@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeVar
 
 from lookahead.core import wire
+from lookahead.core.forms import is_well_formed
 from lookahead.core.wire import record
 
 _VERSION = 1
@@ -109,4 +110,4 @@ def unpack(data: bytes) -> Known:
         version, known = wire.unpack(data)
     except (ValueError, TypeError):
         return Known()
-    return known if version == _VERSION and type(known) is Known else Known()
+    return known if version == _VERSION and type(known) is Known and is_well_formed(known) else Known()
