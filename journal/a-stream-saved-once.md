@@ -44,3 +44,15 @@ A script sends it about 900 messages, of which 260 are batches of rows, and 200 
 | Let unawaited rows ride on any write | Not built. By calculation it saves at most ten commits a second, and a full gateway would join fewer batches. |
 | Hold unawaited rows for longer at the runner | Not built. It is the largest term left, but more is then lost with a runner. |
 | Space a busy gateway's commits by 10 ms | Not built. By calculation that gives 54 for a script at 6,700 an hour, and adds 2.5 ms to each wait. |
+
+## Tried by a model that had not written it
+Scripts on the OpenAI SDK used a stream's start in 21 ways, such as printing, files, SQLite, commands, side effects, calls, `break` and `raise`. A mock gave another answer each time.
+In mid-stream, the runner, relay or gateway was killed, or several, or the run was cancelled: nine cases in all, with threads and asyncio among them. No run that finished had mixed two answers or repeated an act.
+
+| Find | Fate |
+|---|---|
+| After a runner's death, a stream that went into a shared file opened with `"w"` was asked again, and the run parked. A gateway used to finish it. | With such a file open, a resume first asks the relay for the rest. |
+| So was a stream whose words an asyncio task passed to a blocking call, since that call's step names no task. | The task that wakes from such a call has acted on its stream. |
+| One script of about 300 ended with 1, as the cover of the cluster's folder was too busy to be made read-only. | The cover's files are now made without being opened, which leaves no known writer. It could not be reproduced, so the cause is not proved. |
+| A stream that is only gathered is paid for twice if its runner dies, though a relay has it. | Left. It is the price of not saving its start. |
+| A line that has gathered an OpenAI stream, and then prints or acts on one, parks if its runner dies. Gateways used to send that SDK's streams. | Left, and among the known issues. |

@@ -33,3 +33,14 @@ not seconds. Every sixteenth run looks in full.
 Its first form was worse than no rule: 17 and 29 snapshots, and 3.2 and 5.2 s of CPU against 2.8 and 3.3 s. A line whose calls ended before any pass stayed new, so each visit took a snapshot.
 With one look for each line, two runs of `react_chain` on a cluster took 0.8 and 1.2 s in the shadow, beside two with no history that took 2.7 and 3.0 s.
 A run whose shadow was outbid for cores shows nothing, so on crowded runners the proof comes slowly.
+
+## Tried by a model that had not written it
+A script made 8 calls in a chain and then 30 in a fan, all through one `ask()` helper, against a mock that took 0.4 s. A shadow that had stopped for good never saw the fan, and such a run counted as one more chain.
+So a known chain now looks again each time its age has doubled. It then loses at most about as long as its chain took, and the first run that finds a fan ends the verdict. A shorter fan can still fall between two looks.
+
+| Single runs on a busy machine | No history | A known chain that stops | One that looks again |
+|---|---|---|---|
+| The chain and fan, in seconds | 8.5, 9.5 | 18.4 | 7.0 |
+| The shadow of `react_chain`, in seconds of CPU | 3.1, 3.3 | 0.8, 1.2 (from above) | 1.0, 1.0 |
+
+Every change of one byte in a stored value was tried. 48 of 13,824 raised an error, as they would have in each later run of the program. The value's form is now checked as it is read.

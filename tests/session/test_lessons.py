@@ -131,7 +131,7 @@ def test_what_is_known_stays_small_and_sound_whatever_runs_say():
     assert all(name[0] == "2" and sum(counts) == pytest.approx(40) for name, counts in known.branches.items())
 
 
-@pytest.mark.parametrize("data", [b"", b"\xc1", wire.pack((2, Known(1))), wire.pack((1, 5)), wire.pack(1)])
+@pytest.mark.parametrize("data", [b"", b"\xc1", *map(wire.pack, [(2, Known(1)), (1, 5), 1, (1, Known(calls=None))])])
 def test_nothing_is_known_from_another_version_or_from_damage(data):
     assert learning.unpack(data) == Known()
 

@@ -108,6 +108,6 @@ def unpack(data: bytes) -> Known:
     """Return what was packed. Nothing is known from data that is damaged, or of another version."""
     try:
         version, known = wire.unpack(data)
-    except (ValueError, TypeError):
+    except (ValueError, TypeError, LookupError):
         return Known()
     return known if version == _VERSION and type(known) is Known and is_well_formed(known) else Known()
