@@ -58,6 +58,7 @@ from lookahead.core.messages import (
     Trail,
     TrailKept,
 )
+from lookahead.core.parking import UNKNOWN_OUTCOME
 from lookahead.dialects import asks_model
 from lookahead.quota.fairness import ANYONE, Owner
 from lookahead.store.base import Ending, Kind
@@ -68,7 +69,6 @@ Orphan = Callable[[str, int], Awaitable[bool | None]]
 
 _INTERRUPT_SECONDS = 0.25  # If Ctrl-C ends the script this soon after a hang-up, the call is left open for a resume.
 _INTERRUPTED = -2
-_UNKNOWN = "this side effect was started, and the run was cut off before its outcome was saved"
 _RIVAL = "this step was cut short, and a node that is silent may still be carrying it out, so it is not repeated"
 _CUT = "this streamed answer was cut off by a crash, after the script had printed or acted on its start"
 _FEED_CUT = "this stream of events was cut off by a crash, and a new one may lack those that came before it"
@@ -368,7 +368,7 @@ class Session(Context[Flight]):
         """Ask the store again about a side effect that an earlier attempt left open, or a key that is asked twice."""
         key, may_land = need.key, None
         if self._orphan and key not in self._spent:
-            start, park = self._record.parts.get(key, ()), _park_on(need, _UNKNOWN)
+            start, park = self._record.parts.get(key, ()), _park_on(need, UNKNOWN_OUTCOME)
             is_earlier = self._record.intents[key] != self.epoch
             if is_earlier and await self._sequels.begin(key, start, True, lambda _: self._park(park)):
                 self._spent.add(key)
@@ -384,10 +384,10 @@ class Session(Context[Flight]):
             self._park(_park_on(need, _RIVAL))
         elif key in record.intents and need.may_repeat:
             # The script asks again under another key, since this one's outcome may yet be saved by its sender.
-            self.send(Arrived(Part(key, 0, b"", True, None, Failure("ours", _UNKNOWN))))
+            self.send(Arrived(Part(key, 0, b"", True, None, Failure("ours", UNKNOWN_OUTCOME))))
             self.send(Kept(key, 0))
         elif key in record.intents:
-            self._park(_park_on(need, _UNKNOWN))
+            self._park(_park_on(need, UNKNOWN_OUTCOME))
         else:
             self._start(need)
 
