@@ -374,7 +374,9 @@ class _Runner:
         self._boot, self._membership, self.attempts = os.urandom(8).hex(), grant(config, Identity(name)), set()
         self.links = Links(Holdings(name, self._boot))
         self.home, identity = Home(self.links.holdings, upstream), self._membership.identity
-        self._relays = RelayLinks(lambda: identity, lambda it: connect(it.host, it.port, it.key, tls, identity.mark))
+        self._relays = RelayLinks(
+            lambda: identity, lambda it: connect(it.host, it.port, it.key, tls, identity.mark), group.zone
+        )
         self.exits = Exits(name, self._relays, upstream, True)
 
     async def serve(self):

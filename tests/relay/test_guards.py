@@ -197,3 +197,22 @@ def test_a_runner_uses_a_spare_only_while_it_can_reach_no_relay_node():
 
     firewalled = {"relay1"}
     assert run_virtually(scenario()) == ("gateway1", "relay1")
+
+
+def test_a_runner_uses_the_relay_of_its_own_zone():
+    async def connect(address):
+        end = Mock(closed=asyncio.get_running_loop().create_future(), heard=0.0)
+        end.start.side_effect = lambda hear: end.start.call_count > 1 or hear(Linked("boot", "link", False))
+        return end
+
+    async def scenario(zone):
+        relays = tuple(RelayAddress(f"relay{n}", "boot", "", 1, "", (), "", "", f"zone{n}") for n in range(6))
+        links = RelayLinks(lambda: RUNNER, connect, zone)
+        links.hear("gateway1", RelayRoll(relays, ()))
+        serving = asyncio.create_task(links.serve())
+        await asyncio.sleep(30)
+        serving.cancel()
+        return {links.choose().address.name for _ in range(20)}
+
+    for n in range(6):
+        assert run_virtually(scenario(f"zone{n}")) == {f"relay{n}"}

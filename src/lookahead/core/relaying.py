@@ -258,6 +258,7 @@ class RelayAddress(NamedTuple):
     process: tuple[Any, ...]
     disk: str
     machine: str
+    zone: str = ""
 
 
 @record

@@ -75,7 +75,7 @@ class Runner:
         self._pulse = Pulse(self._roster, self._boot)
         self._links = Links(Holdings(self._disk or self._boot, self._boot))
         self._hub = Home(self._links.holdings, Upstream(may_muffle=False, may_bind=False))
-        self._relays = RelayLinks(lambda: self._roster.membership.identity, self._roster.connect_relay)
+        self._relays = RelayLinks(lambda: self._roster.membership.identity, self._roster.connect_relay, setup.node.zone)
         self._exits = Exits(self._node.name, self._relays, self._hub.upstream, self._node.sends_calls)
         self._harvester = Harvester(Courier(self._links.channel_of))
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}

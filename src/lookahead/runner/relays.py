@@ -96,8 +96,9 @@ class RelayLink:
 
 
 class RelayLinks:
-    def __init__(self, identity: Callable[[], Identity], connect: Connect) -> None:
-        self._identity, self._connect = identity, connect
+    def __init__(self, identity: Callable[[], Identity], connect: Connect, zone: str = "") -> None:
+        """Relays of the runner's `zone` come first, so that the loss of another zone cuts none of its calls."""
+        self._identity, self._connect, self._zone = identity, connect, zone
         self._rolls: dict[Hashable, RelayRoll] = {}  # By the gateway that called each.
         self._links: dict[RelayAddress, RelayLink] = {}
         self._rests: dict[RelayAddress, tuple[float, float]] = {}  # Until when, and for how long.
@@ -120,7 +121,9 @@ class RelayLinks:
         usable = [link for link in self._links.values() if link.is_usable]
         usable = [link for link in usable if link.address in self._wanted or not self._wanted]
         random.shuffle(usable)
-        return min(usable, key=lambda link: (not link.is_local, len(link.scripts)), default=None)
+        return min(
+            usable, key=lambda it: (not it.is_local, it.address.zone != self._zone, len(it.scripts)), default=None
+        )
 
     async def await_link(self) -> None:
         while self.choose() is None:
@@ -146,15 +149,16 @@ class RelayLinks:
         return address in self._wanted or any(address in roll.relays for roll in self._rolls.values())
 
     def _rank(self) -> list[RelayAddress]:
-        """Return the relays to call: those of this machine first, then by a hash that differs for each runner."""
+        """Return the relays to call: those of this machine, then of this zone, then by a hash of both names."""
         now, name = asyncio.get_running_loop().time(), self._identity().name
         listed = dict.fromkeys(address for roll in self._rolls.values() for address in roll.relays)
         if listed and all(self._rests.get(address, (0.0, 0.0))[1] >= _REST_SECONDS[1] for address in listed):
             listed |= dict.fromkeys(address for roll in self._rolls.values() for address in roll.spares)
         self._rests = {address: rest for address, rest in self._rests.items() if address in listed}
 
-        def rank(it: RelayAddress) -> tuple[bool, bytes]:
-            return it.machine != machine.identity(), hashlib.sha256(f"{name} {it.name}".encode()).digest()
+        def rank(it: RelayAddress) -> tuple[bool, bool, bytes]:
+            draw = hashlib.sha256(f"{name} {it.name}".encode()).digest()
+            return it.machine != machine.identity(), it.zone != self._zone, draw
 
         due = sorted((it for it in listed if self._rests.get(it, (0.0, 0.0))[0] <= now), key=rank)
         failing, sound = [it for it in due if it in self._rests], [it for it in due if it not in self._rests]

@@ -90,7 +90,7 @@ class Relays:
 
         def address_of(it: RelayHello) -> RelayAddress:
             key = key_for(it.secret or self._secret, runner.mark)
-            return RelayAddress(it.name, it.boot, *it.address, key, it.process, it.disk, it.machine)
+            return RelayAddress(it.name, it.boot, *it.address, key, it.process, it.disk, it.machine, it.zone)
 
         if runner.mark:
             runner.send(RelayRoll(*(tuple(map(address_of, hellos)) for hellos in self._called)))
