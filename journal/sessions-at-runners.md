@@ -67,3 +67,29 @@ stream. They now allow neither, and no repeat unless the quota is cancellable. T
 
 - Batches that had been skipped at one adoption were forgotten, so a second restore could lose a result unnoticed.
 - A stream that the script had read unsaved was announced again when it was saved, and that message reached the script.
+
+## What a model that had not written it found
+
+It ran scripts with printed and gathered streams, threads, tasks, commands and tools of their own against a server that never
+gives one answer twice. Each run's output had to equal its side effects, with each of those made once.
+
+| Tried | Result |
+|---|---|
+| A cluster of 0.5.0 with 6 finished, 12 unfinished and 2 parked runs, upgraded | All ended right, the parked ones after a settlement. |
+| 12 local runs that 0.5.0 began, and 12 of this code, killed and resumed | All right. |
+| 185 runs under 21 faults: kills of the store's primary, and kills, pauses and SIGTERMs of gateways, runners and their further processes | All right, with no park. The runners were made to have three processes each. |
+| 24 runs with side effects of their own, on runners that were killed or frozen | 7 parked in such a step, as they must. |
+| Restores under live scripts | From a file alone, all 6 parked. From the archive, all 6 went on. Neither repeated a call with an effect. |
+| A team's runner that spoilt its rows, endings and figures | A spoilt row harms only its run, whose `show` and `explain` can end in a traceback. Endings did more harm. |
+
+Mended:
+
+- The notes of an ending were not checked. Bytes in place of an error's text stopped each gateway that sent the run's callback,
+  and a wrong count of files broke `list` and other teams' callbacks. The scribe now checks the notes that shared work reads.
+- Only messages on a line were checked. A beat or a list of strays with a wrong type could raise in a duty of the gateway.
+  All messages of a team's runner are now checked. Other runners pass on what teams' scripts say, so they are not hung up on for it.
+- A late outcome with a number out of range raised an error that was taken for a stall of the store. That write, with other
+  runs' rows, was tried for ever.
+
+Left open: a step's second park gives the time of its first try, as in 0.5.0. A runner's processes can together be above its
+`capacity` for a while, and `cluster stop` names only the first one's runs.

@@ -45,7 +45,7 @@ def test_a_run_shows_in_the_metrics_and_as_one_trace(start_cluster, scripts, mon
 
     assert total("lookahead_call_seconds_count") == 2
     assert total("lookahead_quota_limit") == 5
-    assert total("lookahead_node_ready") == 9
+    assert total("lookahead_node_ready") == 10  # With the gateway's relay.
     assert total("lookahead_store_primary") == 1
     assert total("lookahead_runs_succeeded_total") == total("lookahead_runs_taken_total") == 1
     assert total("lookahead_used_calls_total") == 2 and total("lookahead_used_tokens_total") > 0
