@@ -30,7 +30,7 @@ def test_the_form_takes_only_the_secret_and_leads_to_the_page_asked_for(browser,
     WebDriverWait(browser, 30).until(lambda _: "not this cluster's secret" in text(browser, "sign-in"))
     sign_in(browser, config.secret)
     WebDriverWait(browser, 30).until(lambda _: browser.title.startswith("Nodes"))
-    assert "11 of 11 are ready" in text(browser, "nodes")
+    assert "13 of 13 are ready" in text(browser, "nodes")
     assert "primary" in text(browser)
 
     (cookie,) = browser.get_cookies()
@@ -64,7 +64,7 @@ def test_a_run_has_its_timeline_and_what_it_wrote_stays_text(browser, cluster, s
     visit(browser, cluster, "/")
     WebDriverWait(browser, 60).until(lambda _: re.search(r"Speedup\s+\d+\.\dx", part(browser, "#plots")))
     assert browser.find_elements(By.CSS_SELECTOR, "#plots rect")
-    assert "0 of 11" in text(browser, "overview")
+    assert "0 of 13" in text(browser, "overview")
     visit(browser, cluster, "/run?id=%00unknown")
     assert "No such run" in text(browser)
 
