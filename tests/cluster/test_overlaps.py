@@ -38,7 +38,7 @@ def test_two_ups_give_each_node_one_keeper(tmp_path):
         with running_cluster(cluster.dir):
             other.result()
             commands = [process.info["cmdline"] or [] for process in psutil.process_iter(["cmdline"])]
-            assert sum("lookahead.cluster.keeper" in one and str(cluster.config) in one for one in commands) == 9
+            assert sum("lookahead.cluster.keeper" in one and str(cluster.config) in one for one in commands) == 10
 
 
 def test_edits_of_cluster_toml_take_turns(tmp_path):
