@@ -215,7 +215,8 @@ def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again
         wait_until(lambda: b"adopted" in client.logs("r")[0])
         client.cancel("r")
         (tmp_path / "adopted").touch()
-        assert client.wait(client.resume("r").id).code == 75
+        resumed = client.wait(client.resume("r").id)  # Its runner has sent the outcome again, so nothing is in doubt.
+        assert (resumed.code, resumed.stdout) == (0, b"before\nafter\nadopted\n")
     assert len(scripts.sim.log("outlives")) == 1
 
 
