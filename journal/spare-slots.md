@@ -119,3 +119,9 @@ so they are held only while the live runs grow fast enough to fill the quota in 
 At 600 slots, the other teams' median run is still 4.8 s, with 561 slots in use.
 
 We also tried to end the credit while a batch runs. That left 10.7% of 200 slots idle, against 8.5%. Bursts of 14 single runs at 400 slots waited behind no guess, with credit or without.
+
+On a cluster of two gateways, a batch of 90 and another team's runs all ended well while the quota went from 2 slots to 1, 8, 2 and a rate alone, and a gateway restarted. No limit on slots was passed.
+Two loads then ran once each, on cores so crowded that the load's own loop was a second late, so their times show little. Neither passed the quota, and both missed their limits.
+
+- `big_batch.py light 20000` kept to about 480 live runs. The other teams' median run took 28 s as the batch landed and 20 s beside it, against 9 s alone.
+- `provider.py slow` kept its backlog queued: 183 live runs and 163 queued at the end of the slow minute. A run's worst delay was then 12.8 s. **The backlog still went mostly to one gateway,** which had 335 of 460 runs. We have not found why.
