@@ -161,7 +161,8 @@ def test_a_team_neither_sees_nor_changes_what_is_anothers(world, entry):
         answer = send(world.stranger.url, world.stranger.token, entry, name, (READS | OTHERS)[entry](name, facts))
         assert answer.status_code in ((200, 400, 404) if " " in entry else (200,))
         assert MARK.encode() not in answer.content
-        return answer.status_code, answer.content.replace(name.encode(), b"NAME")
+        content = answer.content.lstrip(wire.pack(None))  # A slow answer follows some pulses.
+        return answer.status_code, content.replace(name.encode(), b"NAME")
 
     before = everything(world)
     for name, facts in world.facts.items():
