@@ -43,3 +43,23 @@ every message of a run with two side effects and a printed stream, and then trie
 | A gateway dies during a side effect or a printed stream | Parks | No park, and no restart |
 | The sender is paused or cut off for 12 s during a printed stream | The script restarts | No restart |
 | The sender dies after the go-ahead | Parks | Parks |
+
+## What a model that had not written it found
+
+| Trial, on a crowded machine | Runs | Faults | Parks | Loss, repeat or wrong output |
+|---|---|---|---|---|
+| `lookahead chaos`, three seeds, one not cancellable | 246 | 31 | 0 | None |
+| A campaign with its own checker, seed 42 | 50 | 16 | 1 | None |
+| The same, seed 43 | 69 | 19 | 1 after a cancel, and the last bug below | None |
+| Scripts that post without a break, as nodes are killed or paused alone and in pairs | 10 | 21 | 8, each at its sender's death | None |
+
+A third seed of that campaign tested only its 64 runs of no team, since its server was closed to teams. The release was not run beside these.
+A relay and a gateway's spare both refused seven kinds of bad ticket, and a team's request to their loopback.
+
+These were mended:
+
+- A relay woke while `settle --not-done` was waiting for it, and its outcome was saved. The settlement was then accepted, and the side effect was
+  made twice. It is now refused once an outcome has turned up that is about to resume the run.
+- `--force` did not give up a relay whose machine was gone, so its run could never be retried or deleted. The operator's word is now saved with the call.
+- A later release's kind of message, on a script's line, ended the attempt. It is now skipped.
+- A resume crashed, and so parked for good, if a thread had made a request and then waited outside any tool.
