@@ -248,7 +248,8 @@ class Past:
             self._follow_step(entry)
         elif kind is trail.Woke and type(entry.wait) is tuple and (read := self._open_reads.get(entry.strand)):
             awaited = self.steps.get(entry.wait[0], self.root).step
-            if awaited.ordered and awaited.number > read.step.number:  # A task's blocking call names no strand.
+            # A task's blocking call names no strand. A wait outside any tool lies in no step.
+            if awaited and awaited.ordered and awaited.number > read.step.number:
                 self._note_consequences(entry.strand)
         elif kind is trail.Attempt:
             self._unread = ()
