@@ -125,3 +125,5 @@ Two loads then ran once each, on cores so crowded that the load's own loop was a
 
 - `big_batch.py light 20000` kept to about 480 live runs. The other teams' median run took 28 s as the batch landed and 20 s beside it, against 9 s alone.
 - `provider.py slow` kept its backlog queued: 183 live runs and 163 queued at the end of the slow minute. A run's worst delay was then 12.8 s. **The backlog still went mostly to one gateway,** which had 335 of 460 runs. We have not found why.
+
+`many_quotas.py` also missed its limit of 1.25, in one run on cores that were less crowded: a median run took 13.3 s under 50 quotas and 9.2 s under one. The code before these rules was not run beside it.
