@@ -88,3 +88,68 @@ Each simulator had `--output seeded --hang-up never --tls --tokens-per-second 60
 | Past that point, slowness is taken for death and live runs have no bound | Coordination | Admit work by permit, keep liveness apart from load, and end the store's lock queues. |
 | A call's way back takes 8 s of a run, and guesses that find no slot 12 s | Waiting | Fewer commits to wait for, and spare slots pooled across gateways. |
 | The slowest machine's runs took 1.32 times their limit, and the middle one's 1.11 | No tail | Nothing to spread or repeat. |
+
+## With sessions at runners, on one machine
+
+**At a light load, a script costs gateways and relays 1.2 s where it cost gateways 2.2 s, and is no faster. No gain in capacity is shown, and a lost zone cost more.**
+
+The release and `6c337e28` ran in turn, three times each, on 32 cores that ran nothing else. That commit is from before runners preferred the relays of their own zone.
+
+### A light load
+
+`lookahead bench --profile realistic --not-cancellable --baseline estimate --work 0 --scale 0.25 --rate 2000 --seconds 80 --quota 400 --simulators 2` had 14 cores.
+Its 34 runs were of ten workloads, and all were right. In the last run of `6c337e28`, the host withheld 983 s of CPU, against 32 s at most in the others.
+
+| | `9f26cc19` | `6c337e28` | Its starved run |
+|---|---|---|---|
+| Median speedup | 4.66x, 4.74x, 4.76x | 5.03x, 4.68x | 4.01x |
+| Worst speedup | 0.96x, 0.97x, 0.97x | 0.97x, 0.97x | 0.92x |
+| `react_chain`, the median of three | 0.97x each time | 0.98x, 0.98x | 0.92x |
+| Extra model time | 9.7%, 10.1%, 11.5% | 7.2%, 7.2% | 7.5% |
+| Gateways' CPU for a script | 2.24, 2.28, 2.19 s | 0.60, 0.60 s | 0.92 s |
+| Relays' | | 0.64, 0.63 s | 0.70 s |
+| Runners' | 6.4, 5.8, 5.8 s | 6.5, 6.2 s | 9.3 s |
+| The store's, over all replicas and without etcd | 1.70, 1.65, 1.60 s | 1.03, 1.04 s | 1.62 s |
+| A save, at p99 | 44, 43, 46 ms | 12, 12 ms | 141 ms |
+| Added to a call that is not early: median; p99 | Not reported | 26, 24 ms; 114, 128 ms | 91 ms; 495 ms |
+| Needed calls that waited for a slot | None | 4, 4 | 1 |
+
+The aims for the added time, 30 ms and 200 ms, are met in the two quiet runs, on samples of about 200 calls and with no network between nodes.
+CPU is the whole load's over its runs, so it includes idling for about 165 s. The cluster was new, so many streams were a program's first and went through relays. The quota was ample on purpose.
+Two stress loads ran on the other 18 cores, and not the same two for both commits: `goodput.py` beside the release, and the other two beside `6c337e28`.
+
+### Overload
+
+Gateways always had three cores. Stand-in runners now hold the sessions, and share the other cores with twelve relays, the store and the model's server.
+The earlier figures are from [another day's runs](overload-only-queues.md#on-a-machine-of-their-own).
+
+| | `9f26cc19`, on nine cores | `23fc76ab`, on nine | `6c337e28`, on nine | Once on 16, or 22 for `collapse.py` |
+|---|---|---|---|---|
+| `goodput.py 15`: runs a second | 4.0, 6.3, 8.0 | 12.9, 4.6, 10.6 | 4.9, 4.4, 7.9 | 12.7 |
+| `goodput.py 30` | 0.9, 1.4, 1.5 | 12.0, 4.9, 4.2 | **0.0, 0.0, 0.0** | 8.3, and 3.9 in the last 10 s |
+| The same: live runs at the end | | | 2,326, 2,251, 2,023 | 1,506 |
+| `collapse.py`: calls a second after the arrivals, of those before the fault | 55 of 95, 49 of 119, 37 of 146 | 183 of 192, 185 of 185, 188 of 185 | 70 of 69, 22 of 103, 46 of 0 (starved) | 193 of 217 |
+| The same: runs finished, of 1,890 | 4, 4, 1 | 288, 295, 298 | **2, 9, 0** | 171 |
+| The same: links up at the end | | | 76%, 70%, 69% | All |
+| The same: live gateways deposed | 39, 30, 36 | None | None | None |
+
+**`collapse.py` failed all four times,** the last by one point: it needs 90%. No answer in it was wrong. On nine cores the six shared ones were full, and stand-ins ran up to 7 s late, so much of the loss is the rig's.
+But more cores did not restore the bound on live runs: at 30 offered they nearly doubled from 40 s to 100 s, with 9,454 guesses waiting and gateways at 2.9 of three cores.
+Gateways were at 2.1 to 2.5 cores under 15 offered, so their part of this load is not much cheaper. Neither was profiled.
+
+- Under `collapse.py` on nine cores, stand-ins logged "cannot reach relay4, and will keep trying: timed out", and the like for other relays.
+- Two runs of `goodput.py 15` on nine cores had 8 and 4 parks. The first in each began "this side effect failed while lookahead's early calls were at its server".
+- Two runs of `collapse.py` had 2 and 3 parks. The first in each was "this side effect was started, and the run was cut off before its outcome was saved", as a lost zone allows.
+
+### A lost zone
+
+`zone_loss.py` ran on nine cores, with room to spare. Each cell has the seconds lost at the median, 90% and 99%. A run that was still stuck counts until the load's end, 60 s after the loss.
+
+| The zone had a run's | Before, once | `6c337e28` | Again | Starved | Once, with no streams |
+|---|---|---|---|---|---|
+| Gateway alone | 0.6, 16.5, 26.1 | 0.3, **56.6, 66.8** | 0.3, **61.7, 65.0** | 15.4, 69.1, 73.3 | 0.1, 3.4, 7.5 |
+| Runner | 9.3, 16.0, 22.1 | 8.7, 17.5, 27.6 | 9.4, 16.1, 20.0 | 14.3, 22.1, 67.5 | 8.9, 15.6, 21.7 |
+| Neither | 0.3, 1.7, 2.9 | 0.3, **62.1, 67.6** | 0.7, **60.8, 67.9** | 8.4, 55.6, 66.2 | 0.3, 3.5, 7.2 |
+
+No run parked, but the load ended about when those waits did, so their outcome was not seen. Half of its calls are streams that go through relays, and a needed one that has begun waits 60 s for a silent relay.
+Runners chose relays in any zone, so the loss reached runs in all three. Since `c0b02458` they prefer their own zone's. That has not been measured.
