@@ -29,7 +29,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [How runs are measured](measuring.md)
 - [Loads on the realistic profile, and four times the load](realistic-loads.md)
 - [Figures for the release](release-figures.md)
-- [Carrying the load](scale.md)
 - [Timings of single scripts, as published at `a2847cd`](speed-figures.md)
 - [Where the time goes at 9f26cc19](where-the-time-goes.md)
 
@@ -55,6 +54,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `cli`
 
+- [Trying the product as its users would](operating.md)
 - [The start-up of `submit`](submit-start-up.md)
 - [What is built without a library, and why](without-a-library.md)
 
@@ -108,6 +108,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Overload only queues](overload-only-queues.md)
 - [Who owns a run](ownership.md)
 - [The target load on many machines](proof-on-many-machines.md)
+- [Carrying the load](scale.md)
 - [Sessions at runners](sessions-at-runners.md)
 - [Sharing a quota between gateways](shares.md)
 - [A move that nothing forces must not park a run](tryouts.md)
@@ -144,7 +145,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [One commit for an answer](one-commit-for-an-answer.md)
 - [One record, with names](one-record.md)
 - [What replay did with a tool's body](replay-by-skipping.md)
-- [Replayed output](replayed-output.md)
 - [Retrying without paying again](retry.md)
 
 ## `relay`
@@ -164,7 +164,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 - [What a cluster run's commands change outside its folder](commands-elsewhere.md)
 - [Keeping scripts from the cluster's secret](hiding-the-secret.md)
-- [Trying the product as its users would](operating.md)
 - [Commands are rehearsed when a mark asks for it](rehearsals.md)
 - [Many scripts that restart at once](restart-storms.md)
 - [What a script costs a runner](runner-costs.md)
@@ -204,6 +203,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [The tests on Python 3.12 and 3.13](other-pythons.md)
 - [Changing files only with proof](proof-before-change.md)
 - [Repeatable clocks and randomness](repeatable-inputs.md)
+- [Replayed output](replayed-output.md)
 - [Resuming by running every body again](rerun.md)
 - [When a command of an idempotent tool may run again](restarting-commands.md)
 - [Attempts at the resume bugs that are still open](resumes-still-open.md)
