@@ -76,3 +76,13 @@ First bound each gateway's live runs by how late its loop is, and keep a late ga
 After [the rule on locks](locks-and-commits.md), nine gateways shared one full core, and sent all streams for six runners and about 240 live runs. The primary's zone was killed, and came back 50 s later.
 Runs went on finishing, at 0.2 to 2.3 a second, and only the dead gateways were deposed. So the collapse did not repeat, and nothing was changed.
 That does not show it mended: the runners' capacity bounded the live runs here, at a hundredth of the number above.
+
+# With sessions at runners
+
+## The questions, written before any machine was started
+
+One machine cannot fill the new data path, since its stand-in runners run out of cores first.
+
+1. At Larkspur's load, with local work and a full quota, where does a script's wait go now, and how near is the median to 6.5x?
+2. At 160,000 an hour on 24 gateways, which part fills first: gateways, relays or the primary? What does a script cost each of them when it is full?
+3. Does more than it can carry only queue? What does a lost zone cost, and what do 2,000 lost scripts?
