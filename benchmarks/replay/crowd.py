@@ -18,12 +18,13 @@ from lookahead.core import bundle, machine
 from lookahead.core.channel import connect
 from lookahead.core.job import Job
 from lookahead.core.membership import Identity, grant
-from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Hello
+from lookahead.core.nodes import BEAT_SECONDS, Assign, Beat, Envelope, Hello
 from lookahead.core.relaying import RelayRoll
 from lookahead.runner.links import IDLE_BEATS, Link, Links
 from lookahead.runner.outlets import Exits, Outlets
 from lookahead.runner.relays import RelayLinks
 from lookahead.upstream.client import Upstream
+from replay.echo import Echo, Tape
 from replay.player import Player
 from replay.rig import GATEWAY
 
@@ -49,7 +50,7 @@ class Crowd:
         self.waits = []
         self._upstream, self._tls, self._homes = Upstream(may_muffle=False, may_bind=False), cluster.client_tls(), []
         self._numbers = itertools.count()
-        self._events = {}  # By run, until it is assigned.
+        self._parts = {}  # By run, until it is assigned: its events, or None for an echo, and its tape.
 
     async def join(self, runners, with_room):
         """Connect so many runners. Only some have room for runs, and only those call the relay."""
@@ -59,10 +60,18 @@ class Crowd:
         for first in range(0, runners, 50):
             await asyncio.gather(*(self._join(n, n < with_room) for n in range(first, min(runners, first + 50))))
 
-    async def run(self, program, events):
+    async def run(self, program, events, lags=()):
+        """Play a run to its end. An echo of it begins after each of the `lags`."""
+        tape = Tape()
+        for lag in lags:
+            self._tasks.create_task(self._run(program, None, tape, lag))
+        await self._run(program, events, tape)
+
+    async def _run(self, program, events, tape, delay=0.0):
         """Submit a run with the real client, and follow it to its end."""
+        await asyncio.sleep(delay)
         name, loop = f"run-{next(self._numbers)}", asyncio.get_running_loop()
-        self._events[name], state = events, loop.create_future()
+        self._parts[name], state = (events, tape), loop.create_future()
 
         def attend():
             try:
@@ -96,15 +105,17 @@ class Crowd:
     async def _join(self, number, has_room):
         node = self._cluster.node(GATEWAY)
         membership = grant(self._cluster, Identity(f"runner{number}"))
-        runner = _Runner(membership, self._upstream, self._tasks, self._play, has_room)
+        runner = _Runner(membership, self._upstream, self._tasks, self, has_room)
         self._homes.append(runner.home)
         await runner.join(node.host, node.ports["channel"], self._tls, self._gateways)
 
-    async def _play(self, player):
-        if (events := self._events.pop(player.assign.run, None)) is None:
+    def take_part(self, run):
+        if run not in self._parts:
             self.counts["wrong"] += 1  # It has been restarted.
-        else:
-            await player.play(events, self.counts, self.waits)
+        return self._parts.pop(run, None)
+
+    def count(self, way, message):
+        self.counts[way, type(message.message if type(message) is Envelope else message).__name__] += 1
 
     async def close(self):
         for home in self._homes:
@@ -114,8 +125,8 @@ class Crowd:
 class _Runner:
     """A runner's links and sessions, with nothing that starts a script."""
 
-    def __init__(self, membership, upstream, tasks, play, has_room):
-        self._membership, self._tasks, self._play, self._has_room = membership, tasks, play, has_room
+    def __init__(self, membership, upstream, tasks, crowd, has_room):
+        self._membership, self._tasks, self._crowd, self._has_room = membership, tasks, crowd, has_room
         self._links = Links(Holdings(f"disk-{membership.identity.name}", "boot"))
         self.home = Home(self._links.holdings, upstream)
 
@@ -124,12 +135,14 @@ class _Runner:
         self._relays = RelayLinks(lambda: identity, lambda it: connect(it.host, it.port, it.key, tls, identity.mark))
         self._exits = Exits(identity.name, self._relays, self.home.upstream, True)
         channel = await connect(host, port, key, tls, identity.mark)
+        send = channel.send
+        channel.send = lambda message: self._crowd.count("up", message) or send(message)
         links.open.add(link := Link(channel, links.holdings.open()))
         channel.send(
             Hello(identity.name, machine.identity(), _PLACES, "boot", cores_name=id(self), link=link.slots.name)
         )
         channel.send(self._state(link))
-        channel.start(lambda message: links.receive(link, message) or self._hear(link, message))
+        channel.start(lambda message: self._hear(link, message))
         self._tasks.create_task(self._beat(link, max(1, math.ceil((gateways - _BUSY_LINKS) / IDLE_BEATS))))
         if self._has_room:
             self._tasks.create_task(self._relays.serve())
@@ -145,16 +158,25 @@ class _Runner:
             await asyncio.sleep(BEAT_SECONDS)
 
     def _hear(self, link, message):
+        self._crowd.count("down", message)
+        if self._links.receive(link, message):
+            return
         if type(message) is RelayRoll:
             self._relays.hear(link, message)
-        elif type(message) is Assign:
-            player = Player(self.home, message, link.channel.send, self._links.deliver, {}, (), link.slots.name)
+        elif type(message) is Assign and (part := self._crowd.take_part(message.run)):
+            events, tape = part
+            if events is None:
+                self._links.hold(link, echo := Echo(message, link.channel.send))
+                self._tasks.create_task(echo.play(tape, self._crowd.counts))
+                return
+            player = Player(self.home, message, link.channel.send, self._links.deliver, link.slots.name, tape)
             session, ticket = player.stay.session, self._links.tickets.for_script(message.run, message.epoch)
             session.outlet = Outlets(self._exits, ticket, session.recorder, session.line)
             self._links.hold(link, player)
-            self._tasks.create_task(self._attend(player, link))
+            self._tasks.create_task(self._attend(player, link, events, tape))
 
-    async def _attend(self, player, link):
-        await self._play(player)
+    async def _attend(self, player, link, events, tape):
+        await player.play(events, self._crowd.counts, self._crowd.waits)
         self._links.ended(player, link)
         await player.see_out()
+        tape.end()

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from lookahead.core.messages import Arrived, Exit, Kept, Need, Output, Plan, Trail, TrailKept
-from lookahead.core.nodes import Resting, Usage
+from lookahead.core.nodes import Envelope, Resting, Usage
 from lookahead.runner.attempt import Attempt
 from lookahead.runner.habits import Habits
 from replay.recording import Event, is_call
@@ -101,6 +101,21 @@ def from_middle(events, start):
 class Player(Attempt):
     """A runner's real attempt, in which the recording stands for the script and its agent."""
 
+    def __init__(self, home, assign, send, deliver, link, tape):
+        """What passes on its line is noted on the `tape`."""
+
+        def note_and_send(message):
+            if type(message) is Envelope:
+                tape.said(message.message)
+            send(message)
+
+        self._tape = tape
+        super().__init__(home, assign, note_and_send, deliver, {}, (), link)
+
+    def receive(self, message):
+        self._tape.heard(message)
+        super().receive(message)
+
     async def play(self, events, counts, waits):
         """Play these events, and add to the `counts` and the `waits`."""
         self.uplink._habits, self._agent = _NoHabits(), (ears := _Ears(counts))
@@ -110,6 +125,7 @@ class Player(Attempt):
             if call and (at >= call.answered_at or type(message) in (Need, Exit)):
                 await ears.saved[key := call.message.key].wait()
                 counts["calls"] += 1
+                self._tape.calls += 1
                 waits.append(Wait(self.assign.run, key, asked_at, ears.saved_at[key]))
                 zero, call = time.monotonic() - min(at, call.answered_at), None
             if (seconds := zero + at - time.monotonic()) > 0.001:

@@ -29,7 +29,8 @@ WITH_NODES_OF_THEIR_OWN = {
     "failover.py": "--mix 0.001",
     "failures.py": "deaths --size 0.005 --runners 2 --only 'killed, hang-ups honoured'",
     "fault_table.py": "kill:runner --scripts 2 --calls 5 --seconds 0.2 --nodes 2",
-    "gateway_cpu.py": "recording --workloads majority_vote --scale 0.02 --live 2 --runners 3 --warm-up 1 --seconds 1",
+    "gateway_cpu.py": "recording --workloads majority_vote --scale 0.02 --live 2 --echoes 1 --runners 3 "
+    "--warm-up 1 --seconds 1",
     "gateway_load.py": "--runners 2 --scripts 10 --latency 0.1 --seconds 1",
     "large_folder.py": "1",
     "lost_time.py": "--scripts 2 --calls 4 --seconds 0.2",
