@@ -534,6 +534,21 @@ tool(note)(seen)
     assert outcome.code == 75 and "time limit" in outcome.stderr and attempts.notes() == []
 
 
+def test_a_repeating_timer_that_is_cleared_just_as_it_ticks_has_not_run_out(attempts, env):
+    attempts.write(
+        PRELUDE
+        + """
+signal.signal(signal.SIGALRM, lambda *_: None), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+signal.setitimer(signal.ITIMER_REAL, 0.001 if FIRST else 999, 999)
+while FIRST and not signal.sigpending():
+    pass
+seen.append(signal.setitimer(signal.ITIMER_REAL, 0))
+"""
+        + END
+    )
+    assert crash(attempts, env) == attempts.finish(env=env) == "[(0.0, 999.0)]\n"
+
+
 def test_replay_leaves_a_timer_the_time_that_it_had_left(attempts, env):
     attempts.write(
         PRELUDE

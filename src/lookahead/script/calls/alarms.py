@@ -26,7 +26,8 @@ _KEY, _IN_WAIT = "alarm", "ran out in wait"
 
 
 def is_set() -> bool:
-    return "signal" in sys.modules and bool(getitimer(ITIMER_REAL)[0])
+    """A repeating timer never runs out, though it has no time left from each tick until that is delivered."""
+    return "signal" in sys.modules and any(getitimer(ITIMER_REAL))
 
 
 def clear() -> None:
@@ -124,7 +125,7 @@ def install(steps: Steps, gateway: stalls.Gateway, signal: Any) -> None:
             stalls.alarm.set(0 if interval else seconds)
         was: tuple[float, float] = setitimer(which, seconds, interval)
         if which == ITIMER_REAL:
-            check(was[0], seconds)
+            check(any(was), seconds)
             was = steps.readings.recorded("timer had", lambda: was)
         return was
 
