@@ -12,7 +12,6 @@ import os
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 import urllib.request
 from contextlib import closing
@@ -20,6 +19,7 @@ from pathlib import Path
 
 from lookahead import Client
 from lookahead.bench.environment import clear_environment
+from lookahead.bench.scratch import scratch_folder
 from lookahead.core.settings import run_folder
 from lookahead.core.wire import pack
 from lookahead.sim.process import Simulator
@@ -119,7 +119,7 @@ def main():
     parser.add_argument("--keep", metavar="FOLDER", help="Keep the local runs here, and reuse them.")
     parser.add_argument("--size", type=float, default=1.0, help="Multiplies the sizes of the large inputs.")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch, Simulator(scale=0.01) as sim:
+    with scratch_folder() as scratch, Simulator(scale=0.01) as sim:
         folder = Path(options.keep or scratch)
         os.environ |= {"LOOKAHEAD_STATE": str(folder / "state"), "AGENT_URL": sim.url}
         if options.cluster:

@@ -5,8 +5,9 @@ import os
 import statistics
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
+
+from lookahead.bench.scratch import scratch_folder
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
@@ -36,7 +37,7 @@ for name, (count, call) in cases.items():
 print(json.dumps(took))
 """
 
-with tempfile.TemporaryDirectory() as folder, database.serving("127.0.0.1") as dsn, redis_server(folder) as cache:
+with scratch_folder() as folder, database.serving("127.0.0.1") as dsn, redis_server(folder) as cache:
     (script := Path(folder, "script.py")).write_text(SCRIPT)
     env = os.environ | {"DSN": dsn, "PORT": str(cache.port), "LOOKAHEAD_STATE": f"{folder}/state"}
     ways = {"python": [], "lookahead": ["-m", "lookahead", "run"]}

@@ -11,11 +11,11 @@ import json
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from statistics import mean, median
 
 from lookahead.bench.environment import clear_environment
+from lookahead.bench.scratch import scratch_folder
 
 ROWS = "rows = [{{'n': n, 'text': f'row {{n}}', 'tags': []}} for n in range({})]"
 TAGS = "sum(len(row['tags']) for row in rows)"
@@ -70,7 +70,7 @@ def main():
     options = parser.parse_args()
     print(f"{'added cpu ms':14}{'median':>8}{'mean':>8}{'first':>8}  replay")
     for name in options.cases:
-        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        with scratch_folder() as folder:
             (path := Path(folder, "script.py")).write_text(SCRIPT.format(*CASES[name], rows=options.rows))
             ahead = [options.python, "-m", "lookahead", "run", "--run-id", "r", str(path)]
             (answer, plain), (_, ours) = run([options.python, str(path)], folder), run(ahead, folder)

@@ -11,10 +11,10 @@ import json
 import os
 import signal
 import sys
-import tempfile
 import time
 from pathlib import Path
 
+from lookahead.bench.scratch import scratch_folder
 from lookahead.core.machine import allow_most_files
 
 SCRIPT = str(Path(__file__).resolve().with_name("wide_script.py"))
@@ -77,7 +77,7 @@ async def main(options):
         for width in options.widths:
             items = width * options.rounds
             words = SCRIPT, client, url, str(width), str(items)
-            with tempfile.TemporaryDirectory(prefix="wide-") as folder:
+            with scratch_folder() as folder:
                 plain, plain_cpu, expected = await timed((options.python, *words), folder)
                 line = f"{client:13} {width:5} wide: Python {plain:5.2f} s, {plain_cpu / items * 1e3:5.2f} ms a call;"
                 if options.resume:

@@ -22,6 +22,8 @@ from typing import NamedTuple
 
 from mock_models import Mock
 
+from lookahead.bench.scratch import scratch_folder
+
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
 VENVS = Path(os.environ.get("FRAMEWORK_VENVS", PROJECT / ".venv-frameworks"))
@@ -62,7 +64,7 @@ def install(group):
 
 
 def run(driver, mock, arguments=(), **variables):
-    with tempfile.TemporaryDirectory() as home, tempfile.TemporaryDirectory() as work:
+    with scratch_folder() as home, tempfile.TemporaryDirectory() as work:
         env = {"PATH": "/usr/bin:/bin", "HOME": home, "LANG": "C.UTF-8", **NO_OTHER_HOSTS}
         env |= {"PYTHONPATH": os.pathsep.join([str(HERE), str(PROJECT / "src")]), "AWS_DEFAULT_REGION": "us-east-1"}
         env |= dict.fromkeys(["OPENAI_BASE_URL", "OPENAI_API_BASE"], mock.url + "/v1")

@@ -229,7 +229,7 @@ def test_a_record_that_has_lost_its_log_repeats_nothing(attempts, server):
     wait_until(lambda: len(server.bodies) == 3)
     shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("record.db-*", "alive-*"))
     process.kill()
-    folder.rename(attempts.scripts.state / "original")
+    folder.rename(copy.with_name("original"))
     copy.rename(folder)
     outcome = attempts.run()
     assert outcome.code == 75 and "record.db-wal" in outcome.stderr and server.bodies == [b"1", b"2", b"3"]

@@ -10,7 +10,7 @@ from support.waiting import wait_until
 
 def is_gone(scripts, run_id):
     """The script and its sidecar both hold the run's lock."""
-    with open(scripts.state / "runs" / run_id / "lock") as lock:
+    with open(scripts.state_now / "runs" / run_id / "lock") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:

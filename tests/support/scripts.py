@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lookahead.bench import TOOLS
+from lookahead.bench.scratch import await_sidecars
 from lookahead.sim.client import most_at_once as overlap
 from lookahead.sim.settings import EFFECTS
 from support.stalls import launcher
@@ -47,7 +48,7 @@ class Scripts:
         """`lookahead run` gets these `changes`, as in `stalls.launcher`."""
         self.sim, self.changes = sim, dict(changes)
         self._root = root
-        self.folder, self.state, self._tools = root / "scripts", root / "state", root / "tools"
+        self.folder, self.state_now, self._tools = root / "scripts", root / "state", root / "tools"
         for folder in (self.folder, self._tools):
             folder.mkdir()
         (self._tools / TOOLS.name).write_bytes(TOOLS.read_bytes())
@@ -63,7 +64,7 @@ class Scripts:
 
     def env(self, run):
         path = os.pathsep.join(filter(None, [str(self._tools), os.environ.get("PYTHONPATH")]))
-        own = {"LOOKAHEAD_STATE": str(self.state), "LOOKAHEAD_IGNORE_VARIABLES": STEERING, "PYTHONPATH": path}
+        own = {"LOOKAHEAD_STATE": str(self.state_now), "LOOKAHEAD_IGNORE_VARIABLES": STEERING, "PYTHONPATH": path}
         return os.environ | self.sim.env(run) | own
 
     def start(self, *arguments, program=None, env=None, run=None, cwd=None, **popen):
@@ -120,9 +121,14 @@ class Scripts:
         assert self.effects(ahead) == self.effects(plain)
         return ahead
 
+    @property
+    def state(self):
+        """The state folder, once the sidecars of the scripts that have ended have written their last."""
+        await_sidecars(self.state_now)
+        return self.state_now
+
     def stored(self):
-        """All paths in the state folder, but for the empty file that a sidecar removes just after its script ends."""
-        return [path for path in self.state.rglob("*") if not path.name.startswith("alive-")]
+        return [*self.state.rglob("*")]
 
     def calls(self, outcome, tool=None):
         return [entry for entry in self.sim.log(outcome.run) if tool in (None, entry["tool"])]
