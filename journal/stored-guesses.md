@@ -90,3 +90,18 @@ Three things broke.
 - **One answer that was always refused kept all later ones stored,** since it was always tried first. The order is now random.
 
 `test_a_prefetch_tool_leaves_nothing_stored_either` could pass with nothing sent. It now waits for the stored guess.
+
+## Under a cancellable quota
+
+Such a quota hangs up on guesses, and an unstreamed answer's id comes only at its end. So it started no stored guess, and the four unmarked scripts
+that use the Responses API got 0.9x to 1.1x on a cluster.
+
+| Option | Verdict |
+|---|---|
+| Hang up on them last | No. Each hang-up may leave an answer that nobody can delete. |
+| Treat the whole quota as not cancellable once it has seen a stored call | No. One script would double the reserve, and slow every other run's bursts. |
+| Never hang up on them, and give them half of the slots beyond the seats and the reserve | Chosen. The other half can still be freed in 0.1 s. They take no sleeper's seat, which is recalled only 5 s ahead. |
+
+Those four now get 3.9x to 6.7x (`lookahead bench --unmarked 1 --rate 600 --seconds 20 --seed 3 --scale 0.2 --runners 1 --gateways 1 --quota 200 --baseline estimate --profile light`, one run on nine busy cores).
+The price: a burst of needed calls that wants more than the other half waits for one call's length, as under a quota that is not cancellable.
+A provider's refusals no longer have stored guesses hung up on either, which they could under an unlimited quota.
