@@ -1,6 +1,6 @@
 """Runs finished a second against offered load, with no fault, on a fresh cluster for each rate.
 
-    python goodput.py [--gateways 12 --lookouts 2] [RATE ...]
+    python goodput.py [--gateways 12 --lookouts 2 ...] [RATE ...]
 
 The layout is that of collapse.py. Runs are half as long, so that they end within the measurement: 13 calls and a side
 effect. It exits with 0 if goodput at the highest rate is at least 90% of the best.
@@ -12,14 +12,14 @@ import rig
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("rates", type=float, nargs="*", default=[10, 15, 30])
-for name, default in dict(gateways=12, lookouts=2, seconds=100).items():
+for name, default in dict(gateways=12, cores=3, lookouts=2, runners=1002, slots=1667, seconds=100).items():
     parser.add_argument(f"--{name}", type=int, default=default)
 options, found = parser.parse_args(), {}
 for rate in options.rates:
-    with rig.cluster({"model": 1667}, options.gateways, 3) as cluster:
+    with rig.cluster({"model": options.slots}, options.gateways, options.cores) as cluster:
         for part in range(6):
-            rig.Runners(cluster, f"part{part}", 167, f"zone{part % 3 + 1}")
-        cluster.await_links(1002)
+            rig.Runners(cluster, f"part{part}", options.runners // 6, f"zone{part % 3 + 1}")
+        cluster.await_links(options.runners // 6 * 6)
         cluster.add_lookouts(options.lookouts)
         cluster.start_clock()
         for part in 0, 1:

@@ -42,6 +42,7 @@ from lookahead.cluster.node import pid_of
 from lookahead.core import garbage, machine, wire
 from lookahead.core.channel import connect
 from lookahead.core.config import Quota
+from lookahead.core.effort import Gauge
 from lookahead.core.handover import Gone
 from lookahead.core.membership import Identity, grant
 from lookahead.core.messages import Arrived, Call, Exit, Guess, Kept, Need, Output, Park, Plan, Request, Trail, Trust
@@ -64,6 +65,7 @@ from lookahead.upstream.client import Upstream
 FORK = multiprocessing.get_context("fork")
 CORES = sorted(os.sched_getaffinity(0))
 MOST_DISK = 8e9
+MODEL_PROCESSES = 4  # One is full at about 600 calls in flight, and then keeps connections waiting.
 machine.allow_most_files()
 threading.stack_size(256 << 10)
 
@@ -124,11 +126,13 @@ class Model:
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=8192)
         self.url = f"https://localhost:{self._listener.getsockname()[1]}"
         self.state = Shared(begun=0, flying=0, peak=0, refused=0, slowdown=1, refusing=0, marked=0)
-        self.process = spawn(lambda: uvloop.run(self._serve()))
+        self._counting = FORK.Lock()
+        self.processes = [spawn(lambda: uvloop.run(self._serve())) for _ in range(MODEL_PROCESSES)]
         self._listener.close()
 
     async def _serve(self):
         loop, state, streams, cancellable = asyncio.get_running_loop(), self.state, {}, self._cancellable
+        counting = self._counting
         event = (
             b'data: {"id":"chatcmpl-1","object":"chat.completion.chunk","created":0,"model":"m","choices":[{"index":0,'
             b'"delta":{"content":"%s"},"finish_reason":%s}]}\n\n'
@@ -174,28 +178,28 @@ class Model:
             def begin(self, body, size):
                 is_model, seconds = b"/completions" in self.head[:40], float(self.field(b"x-seconds"))
                 if is_model and state.refusing:
-                    state.refused += 1
+                    with counting:
+                        state.refused += 1
                     refusal = b'{"error":{"message":"rate limit","type":"rate_limit_error"}}'
                     return self.answer(b"429 Too Many Requests", refusal, b"Retry-After: %d\r\n" % state.refusing)
                 seconds *= state.slowdown if is_model else 1
                 self.took = b"X-Seconds: %.3f\r\n" % seconds
                 is_marked = is_model and b"x-label: marked" in self.head
-                state.begun, state.flying, state.marked = (
-                    state.begun + is_model,
-                    state.flying + is_model,
-                    state.marked + is_marked,
-                )
+                with counting:
+                    state.begun += is_model
+                    state.flying, state.marked = state.flying + is_model, state.marked + is_marked
+                    state.peak = max(state.peak, state.flying)
                 if b'"stream": true' in body:
                     head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n"
                     self.write(head + self.took + b"\r\n" + chunk(event % (proof(body), b"null")))
                     streams[self] = random.randrange(997)
-                state.peak = max(state.peak, state.flying)
                 self.ending = partial(self.end, body, size, is_model, is_marked)
                 self.timer = loop.call_later(seconds, self.ending)
 
             def end(self, body, size, is_model, is_marked):
                 self.ending = None
-                state.flying, state.marked = state.flying - is_model, state.marked - is_marked
+                with counting:
+                    state.flying, state.marked = state.flying - is_model, state.marked - is_marked
                 if streams.pop(self, None) is not None:
                     return self.write(chunk(event % (b"", b'"stop"') + b"data: [DONE]\n\n") + b"0\r\n\r\n")
                 self.answer(b"200 OK", whole % (proof(body) + os.urandom(400).hex().encode(), size // 4), self.took)
@@ -371,6 +375,7 @@ class _Runner:
     def __init__(self, group, name, config, upstream, tls):
         self.counts, self.model, self.log, self.label = group.counts, group.model, group.log, group.label
         self._name, self._zone, self._capacity, self._tls = name, group.zone, group.capacity, tls
+        self._gauge = group.gauge
         self._boot, self._membership, self.attempts = os.urandom(8).hex(), grant(config, Identity(name)), set()
         self.links = Links(Holdings(name, self._boot))
         self.home, identity = Home(self.links.holdings, upstream), self._membership.identity
@@ -388,11 +393,13 @@ class _Runner:
             self._beat()
 
     def _state(self):
-        return Beat(len(self.attempts), False, tuple(self.links.finishing()), self._capacity, random.uniform(0.3, 0.6))
+        beat = Beat(len(self.attempts), False, tuple(self.links.finishing()), self._capacity, random.uniform(0.3, 0.6))
+        return beat._replace(effort=self._gauge.to_report)
 
     def _beat(self):
+        state = self._state()
         for link in self.links.open:
-            link.beat(self._state(), 7)
+            link.beat(state, 7)
 
     async def _call(self, address):
         while True:
@@ -457,7 +464,8 @@ class Runners:
     async def _serve(self):
         self.log = (self._cluster.folder / f"steps-{self._name}").open("a", buffering=1).write
         config, upstream, tasks = self._cluster.settings, Upstream(may_muffle=False, may_bind=False), []
-        tls = config.client_tls()
+        tls, self.gauge = config.client_tls(), Gauge()
+        tasks.append(asyncio.create_task(self.gauge.watch()))
         async with garbage.collected(rest=60):
             for number in range(self._count):
                 tasks.append(
@@ -622,7 +630,7 @@ class Cluster(Operator):
         tops = [(kinds.get(node.role, node.name), self.pid(node.name)) for node in self.settings.nodes]
         tops += [
             ("rig", each.pid)
-            for each in (self.model.process, *self.clients, *(group.process for group in self.runners))
+            for each in (*self.model.processes, *self.clients, *(group.process for group in self.runners))
         ]
         for name, pid in tops:
             with suppress(psutil.Error):
@@ -782,7 +790,7 @@ def cluster(quotas, gateways=3, gateway_cores=None, real_runners=0, cancellable=
         it.pin()
         yield it
     finally:
-        for process in (it.model.process, *it.clients, *(group.process for group in it.runners)):
+        for process in (*it.model.processes, *it.clients, *(group.process for group in it.runners)):
             process.kill()
             process.join()
         for node in it.settings.nodes:

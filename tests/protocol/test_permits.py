@@ -1,7 +1,7 @@
 """Overload only queues: seeded loads on a virtual clock, with CPU and commits that take time.
 
 The gateways have the real `Host`, `Strain`, `Permits`, `Turns` and `Watch`, and share one core, on which work moves
-the clock. The store and the scripts are models. Each live run costs a little even while it waits.
+the clock. The store, runners, relays and scripts are models. Each live run costs a little even while it waits.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 from support.virtual import run_virtually
 
+from lookahead.core.effort import Effort, Gauge, typical
 from lookahead.core.job import Job
 from lookahead.gateway.members.ownership import BEAT_SECONDS, Watch
 from lookahead.gateway.runs.host import Host
@@ -26,8 +27,36 @@ from lookahead.store.turns import Line, Turns
 pytestmark = pytest.mark.quick
 
 FAN, JOB = 5, Job("bundle", "script.py")
-CAPACITY = 4  # Runs a second, about, when either the CPU or the store has the cost of `BOTTLENECKS`.
-BOTTLENECKS = {"cpu": dict(call_cpu=0.03), "store": dict(row_seconds=0.04)}
+CAPACITY = 4  # Runs a second, about, when one part has the cost of `BOTTLENECKS`.
+BOTTLENECKS = {
+    "cpu": dict(call_cpu=0.03),
+    "store": dict(row_seconds=0.04),
+    "runners": dict(runner_cpu=0.035),
+    "relays": dict(relay_cpu=0.035),
+}
+
+
+class Nodes:
+    """Runners or relays, which have cores of their own. A call costs them some turns, and each live run costs too."""
+
+    def __init__(self, world, call_cpu):
+        self._world, self._call_cpu, self._free_at, self._worked = world, call_cpu, 0.0, 0.0
+        self.effort, self._task = Effort(), asyncio.create_task(self._report())
+
+    def _work(self, seconds):
+        now = self._world.loop.time()
+        self._free_at, self._worked = max(self._free_at, now) + seconds, self._worked + seconds
+        return self._free_at - now
+
+    async def carry(self):
+        for _ in range(4 * bool(self._call_cpu)):
+            await asyncio.sleep(self._work(self._call_cpu / 4))
+
+    async def _report(self):
+        while self._call_cpu:
+            await asyncio.sleep(0.5)
+            late = self._work(0.5 * self._world.live * self._call_cpu / 100)
+            self.effort, self._worked = Effort(min(1.0, self._worked / 0.5), late / 0.08), 0.0
 
 
 class Script:
@@ -68,9 +97,10 @@ class Gateway(Host):
         tenancy = SimpleNamespace(is_shared=False, open_lines=list, places=lambda *_: None)
         queue = SimpleNamespace(claim=world.claim, sweep=AsyncMock())
         super().__init__(queue, hub, fleet, admission, tenancy, {}, None, asyncio.create_task)
-        self.strain = Strain(world.loop.time, lambda: (world.computed, 0.0))
+        self.strain = Strain(Gauge(world.loop.time, lambda: (world.computed, 0.0)))
         self.reconcile = AsyncMock()
-        self.duties = [asyncio.create_task(it) for it in (self.run(), self.strain.watch(self), self._beat())]
+        watching = self.strain.watch(self, lambda: (world.runners.effort, world.relays.effort))
+        self.duties = [asyncio.create_task(it) for it in (self.run(), watching, self._beat())]
 
     def _oldest_wait(self):
         return self.world.loop.time() - self._unsaved[0] if self._unsaved else 0.0
@@ -84,6 +114,8 @@ class Gateway(Host):
     async def call(self):
         world = self.world
         await asyncio.sleep(world.slowdown * world.dice.uniform(2, 8))
+        await world.relays.carry()
+        await world.runners.carry()
         world.compute(world.call_cpu)
         self._unsaved.append(world.loop.time())
         await world.save()
@@ -105,12 +137,15 @@ class Gateway(Host):
 
 
 class World:
-    def __init__(self, seed, gateways=2, call_cpu=0.0005, row_seconds=0.0001, run_cpu=0.0005):
+    def __init__(
+        self, seed, gateways=2, call_cpu=0.0005, row_seconds=0.0001, run_cpu=0.0005, runner_cpu=0, relay_cpu=0
+    ):
         self.loop, self.dice = asyncio.get_running_loop(), random.Random(seed)
         self.call_cpu, self.row_seconds, self.run_cpu, self.slowdown = call_cpu, row_seconds, run_cpu, 1
         self.queued = self.lost = self.moved = self.finished = self.claimed = self.most_live = 0
         self.computed = self.disk_free_at = 0.0
         self.beats, self.deposed = Counter(), []
+        self.runners, self.relays = Nodes(self, runner_cpu), Nodes(self, relay_cpu)
         self.gateways = [Gateway(self, f"gateway{number}") for number in range(gateways)]
 
     @property
@@ -194,6 +229,24 @@ def test_an_idle_cluster_starts_a_burst_at_once_and_a_batch_soon_has_a_thousand_
         assert world.live > 1000
 
     virtually(burst)(0, gateways=1, call_cpu=0.0001, row_seconds=0.0, run_cpu=0.0)
+
+
+def test_a_fresh_cluster_takes_its_full_load_without_a_queue():
+    """A twelfth of 160,000 runs an hour, at a twelfth of 24 gateways. Every node ends up over half busy."""
+
+    async def ramp(world):
+        world.slowdown = 10
+        for _ in range(40):
+            await world.offer(3.7, 5)
+            assert world.queued < 8
+        assert world.live > 420 and world.runners.effort.busy > 0.4
+
+    virtually(ramp)(0, call_cpu=0.012, runner_cpu=0.022, relay_cpu=0.022)
+
+
+def test_one_late_node_among_others_holds_back_no_run():
+    late, well = Effort(1.0, 30.0), Effort(0.2, 0.0)
+    assert (typical([]), typical([late, well]), typical([late, well, late])) == (Effort(), well, late)
 
 
 @pytest.mark.parametrize(("strain", "taken"), [(0.0, 1), (1.0, 0)])

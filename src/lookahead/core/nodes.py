@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from typing import Any, NamedTuple
 
+from lookahead.core.effort import Effort
 from lookahead.core.handover import Gone
 from lookahead.core.job import Job
 from lookahead.core.learning import Known, Lesson
@@ -70,6 +71,7 @@ class Beat(NamedTuple):
     cpu_capacity: int | None = None  # The scripts that its cores can serve just now. It refuses none for this reason.
     is_slow: bool = False  # As `core.lag` tells. It then gets runs only if no other runner has room.
     pause: float = 0.0  # While this link has no attempt, the next beat may come so many seconds later than usual.
+    effort: Effort = Effort()  # Of its event loop, which has its scripts' sessions.
 
 
 @record

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 from typing import Any, NamedTuple
 
+from lookahead.core.effort import Effort
 from lookahead.core.membership import Identity, Ticket
 from lookahead.core.messages import Part, Request
 from lookahead.core.wire import record
@@ -199,6 +200,7 @@ class RelayBeat(NamedTuple):
     counters: dict[str, int]
     tokens: tuple[str, ...] = ()  # Now and then: those with which its runners have joined. Answered by `Ban`s.
     finishing: tuple[str, ...] = ()  # The runs whose loose side effects are still at their servers.
+    effort: Effort = Effort()
 
 
 @record

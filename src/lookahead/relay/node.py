@@ -20,6 +20,7 @@ import uvloop
 from lookahead.core import channel, garbage, machine, tls
 from lookahead.core.channel import Channel
 from lookahead.core.config import Config, Node
+from lookahead.core.effort import Gauge
 from lookahead.core.errors import UsageError
 from lookahead.core.membership import Roll
 from lookahead.core.nodes import ABANDON_SECONDS
@@ -59,6 +60,7 @@ class Relay:
         self._gateways: dict[Channel, float] = {}  # With the silence of each.
         self._checked: set[str] = set()
         self._checked_at = 0.0
+        self.gauge = Gauge()  # It is watched only in a relay's own process.
         self._contact = upstream.contact
         self._contact.hurry = self.depot.ask_for_word
 
@@ -114,7 +116,8 @@ class Relay:
 
     def _state(self) -> RelayBeat:
         depot = self.depot
-        return RelayBeat(depot.is_draining, depot.flying, (), dict(depot.counters), finishing=depot.finishing())
+        beat = RelayBeat(depot.is_draining, depot.flying, (), dict(depot.counters), finishing=depot.finishing())
+        return beat._replace(effort=self.gauge.to_report)
 
     async def _call(self, name: str) -> None:
         is_reported = False
@@ -185,11 +188,12 @@ async def _serve(setup: Setup) -> None:
         ) from None
     log.info("%s is serving at %s", node.name, node.address("channel"))
     async with garbage.collected(), asyncio.TaskGroup() as group:
-        serving = group.create_task(relay.serve())
+        serving, gauging = group.create_task(relay.serve()), group.create_task(relay.gauge.watch())
         await stop.wait()
         log.info("draining %d calls", relay.depot.flying)
         await relay.drain()
         serving.cancel()
+        gauging.cancel()
     listener.close()
 
 

@@ -17,6 +17,7 @@ from typing import Any
 from lookahead.calls.holdings import Holdings
 from lookahead.calls.home import Home
 from lookahead.core import machine
+from lookahead.core.effort import Gauge
 from lookahead.core.errors import UsageError
 from lookahead.core.handover import Gone
 from lookahead.core.lag import Lag
@@ -81,7 +82,7 @@ class Runner:
         self._attempts: dict[Attempt, asyncio.Task[None]] = {}
         self._seeing_out: dict[Attempt, asyncio.Task[None]] = {}  # Their scripts have ended, and their sessions not.
         self._draining = self._evicting = self._leaving = False
-        self._lag = Lag()
+        self._lag, self._effort = Lag(), Gauge()
         self._resting_until = 0.0
 
     @property
@@ -98,6 +99,7 @@ class Runner:
             chores = [group.create_task(self._call_all()), group.create_task(self._stay_joined())]
             chores += group.create_task(self._prune()), group.create_task(self._gauge())
             chores += group.create_task(self._lag.watch(self._round_trip)), group.create_task(self._relays.serve())
+            chores.append(group.create_task(self._effort.watch()))
             while not self._leaving and (not self._draining or self._attempts or self._unsettled() or self._crew):
                 await asyncio.sleep(BEAT_SECONDS)
                 self._links.check()
@@ -282,7 +284,7 @@ class Runner:
         unstarted = sum(not (attempt.pid or attempt.over) for attempt in self._attempts)
         cpu_capacity = running - unstarted + min(reading.cpu_room, reading.memory_room)
         beat = Beat(running, self._draining, tuple(finishing), self._capacity, reading.load, suspects, cpu_capacity)
-        return beat._replace(is_slow=bool(self._lag.to_report))
+        return beat._replace(is_slow=bool(self._lag.to_report), effort=self._effort.to_report)
 
     def _beat(self) -> None:
         self._pulse.beaten()

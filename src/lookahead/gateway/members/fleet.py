@@ -16,6 +16,7 @@ from lookahead.calls.couriers import Courier, Couriers
 from lookahead.core import machine
 from lookahead.core.callers import team_of
 from lookahead.core.channel import Channel
+from lookahead.core.effort import Effort, typical
 from lookahead.core.forms import is_well_formed
 from lookahead.core.job import INSTALLER_VARIABLES, READ_AT_START, Job
 from lookahead.core.membership import Identity, Ticketed
@@ -47,7 +48,7 @@ _OUTLIVED_SECONDS = 1.0  # A gateway that has heard one runner this much later t
 _SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone may be gone too, and not yet missed.
 _CROWD_SECONDS = 10.0  # On crowded cores, a runner is slow for so long before its neighbours count as any better.
 _REST_SECONDS = 1.0
-_CHOICES = 8
+_CHOICES, _SAMPLE = 8, 32
 _FILLING_SECONDS = 20.0
 _PREPARING_VARIABLES = (*INSTALLER_VARIABLES, *READ_AT_START)  # A standby gets no others.
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
@@ -112,7 +113,7 @@ class Runner:
         self.name = f"{hello.name}+{hello.member:d}" if hello.member else hello.name
         self.cpu_capacity: int | None = None  # As in `Beat`.
         self.machine, self.zone = host, hello.zone
-        self.is_slow = False
+        self.is_slow, self.effort = False, Effort()
         self.well_at = time.monotonic()  # When it last said that it is not slow.
         self.resuming = Machine(1.0)  # Counts the runs that this gateway has only just resumed here.
         self.suspects = 0  # As it last said: see `gateway.runs.witness`.
@@ -301,6 +302,11 @@ class Fleet:
         few = random.sample(self.runners, min(_CHOICES, len(self.runners)))
         return min((runner.channel.acknowledgements.round_trip for runner in few), default=0.0)
 
+    def effort(self) -> Effort:
+        """Return that of the runners on which any team's next run may be placed, going by some of them."""
+        some = random.sample(self.runners, min(_SAMPLE, len(self.runners)))
+        return typical(runner.effort for runner in some if not (runner.identity.team or runner.draining))
+
     def hears_any(self) -> bool:
         return any(not runner.silent for runner in self.runners)
 
@@ -447,7 +453,7 @@ class Fleet:
             runner.draining, runner.finishing = message.draining, message.finishing
             runner.capacity, runner.suspects = message.capacity or runner.capacity, message.suspects
             runner.machine.reported, runner.cpu_capacity = message.load, message.cpu_capacity
-            runner.is_slow = message.is_slow
+            runner.is_slow, runner.effort = message.is_slow, message.effort
             runner.well_at = runner.well_at if runner.is_slow else time.monotonic()
         elif type(message) is Evict:
             self._relieve(runner, [run for run in message.runs if run in runner.guests])

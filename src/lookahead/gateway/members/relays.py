@@ -11,6 +11,7 @@ from typing import Any
 
 from lookahead.core import machine, relaying
 from lookahead.core.channel import Channel, key_for
+from lookahead.core.effort import Effort, typical
 from lookahead.core.membership import relay_identity
 from lookahead.core.nodes import ABANDON_SECONDS, SILENT_SECONDS
 from lookahead.core.relaying import (
@@ -105,6 +106,9 @@ class Relays:
                 if relay.silence > ABANDON_SECONDS:
                     relay.channel.abort()
             self._call_roll()
+
+    def effort(self) -> Effort:
+        return typical(it.beat.effort for it in self.by_name.values() if it.hello.secret and not it.beat.is_draining)
 
     # Questions.
 

@@ -40,8 +40,8 @@ class Reading(NamedTuple):
     seconds: float
     runs: int  # That are live.
     finished: int = 0  # Calls whose results have been saved and used.
-    busy: float = 0.0  # The share of the time in which it was computing, or waiting for a core.
-    strain: float = 0.0  # Its own.
+    busy: float = 0.0  # These two are as in `Effort`, for the worst of this gateway, the runners and the relays.
+    strain: float = 0.0
     store_strain: float = 0.0
     backlog: float = 0.0  # The guesses that wait for a full quota, for each call in flight.
     programs: Mapping[str, int] = {}  # The live runs of each.

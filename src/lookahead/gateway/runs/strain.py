@@ -1,25 +1,19 @@
-"""Measures how far a gateway's one thread and its store are behind, for `permits`, and says when runs should leave."""
+"""Gathers for `permits` how far each part of a call's path is behind, and says when runs should leave this gateway."""
 
 from __future__ import annotations
 
-import asyncio
 import math
-import os
 import statistics
-import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Protocol
 
+from lookahead.core.effort import Effort, Gauge
 from lookahead.gateway.runs.permits import Permits, Reading
-from lookahead.process import proc
 
-_FULL_SECONDS = 0.08  # When timers are this late, the gateway adds about half a second to a call.
 _FULL_SAVE_SECONDS = 1.0
-_TELLING = 0.5  # A thread that is idle for more of the time is not late because of its runs.
 _UNEVEN_SECONDS = 0.02  # From this lateness on, runs would be better off at a gateway that has fewer.
 _SATURATED = 0.7  # Only a thread that uses this much of a core is sure to gain from that.
 _SHED_AFTER, _SHED_SHARE = 6, 0.1  # Observations in a row, of about 0.4 s each, and then this share of the runs.
-_TICK_SECONDS, _TICKS = 0.05, 7
 
 
 class Work(Protocol):
@@ -32,39 +26,26 @@ class Work(Protocol):
     def ration_guesses(self) -> None: ...
 
 
-def _cpu_seconds() -> tuple[float, float]:
-    return time.thread_time(), proc.cpu_seconds(os.getpid())[1]
-
-
 class Strain:
-    def __init__(
-        self, clock: Callable[[], float] = time.monotonic, cpu: Callable[[], tuple[float, float]] = _cpu_seconds
-    ) -> None:
-        """`cpu` returns for how long this thread has run, and has waited for a core."""
-        self.permits, self._clock, self._cpu = Permits(), clock, cpu
+    def __init__(self, gauge: Gauge | None = None) -> None:
+        self.permits, self._gauge = Permits(), gauge or Gauge()
         self._overloaded = 0  # Observations in a row.
         self._shedding = 0  # Observations for which it takes no run, or it would claim back those that it has let go.
         self.is_slow = False  # Its machine holds it up, as `core.lag` tells, and another gateway's does not.
 
-    async def watch(self, work: Work) -> None:
+    async def watch(self, work: Work, elsewhere: Callable[[], Iterable[Effort]]) -> None:
+        """`elsewhere` gives an effort for each other kind of node that calls pass through. The worst of all counts."""
+        gauge, saving = self._gauge, list[float]()
         while True:
-            began, (ran, queued) = self._clock(), self._cpu()
-            (_, before), late, saving = work.progress(), [], []
-            for _ in range(_TICKS):
-                due = self._clock() + _TICK_SECONDS
-                await asyncio.sleep(_TICK_SECONDS)
-                late.append(self._clock() - due)
-                saving.append(work.save_wait())
-            seconds, (runs, finished) = self._clock() - began, work.progress()
-            ran_now, queued_now = self._cpu()
-            computing = (ran_now - ran) / seconds
-            busy = computing + (queued_now - queued) / seconds
-            usual = statistics.fmean(sorted(late)[:-1])  # One pause, as for a collection, says nothing of the load.
-            strain = max(0.0, usual) / _FULL_SECONDS if busy > _TELLING else 0.0
+            _, before = work.progress()
+            saving.clear()
+            seconds = await gauge.measure(lambda: saving.append(work.save_wait()))
+            runs, finished = work.progress()
+            busy, strain = map(max, zip(gauge.effort, *elsewhere(), strict=True))
             store_strain = statistics.median(saving) / _FULL_SAVE_SECONDS
             reading = Reading(seconds, runs, finished - before, busy, strain, store_strain)
             self.permits.observe(reading._replace(backlog=work.backlog(), programs=work.programs()))
-            self.observe(late, computing)
+            self.observe(gauge.late, gauge.computing)
             work.ration_guesses()
 
     def observe(self, late: Sequence[float], computing: float) -> None:
