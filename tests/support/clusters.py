@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import psycopg
 
+from support.last_words import quoted_on_failure
 from support.scripts import LOOKAHEAD
 from support.waiting import wait_until
 
@@ -47,8 +48,9 @@ def discard_disks(folder):
 def running_cluster(folder, *flags):
     cluster = Cluster(folder)
     try:
-        cluster.command("up", *flags)
-        yield cluster
+        with quoted_on_failure(folder):
+            cluster.command("up", *flags)
+            yield cluster
     finally:
         if cluster.config.exists():
             cluster.command("down")

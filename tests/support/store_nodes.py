@@ -6,7 +6,7 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psycopg
@@ -14,6 +14,7 @@ import psycopg
 from lookahead.cluster import control, layout
 from lookahead.cluster.node import pid_of
 from support.clusters import discard_disks
+from support.last_words import quoted_on_failure
 from support.waiting import wait_until
 
 STORES = ("store1", "store2", "store3")
@@ -27,19 +28,19 @@ class StoreNodes:
         self._numbers = itertools.count()
 
     def __enter__(self):
-        try:
+        with ExitStack() as stack:
+            stack.callback(discard_disks, Path(self.config.folder))
+            stack.callback(control.down, self.config, 0)
+            stack.enter_context(quoted_on_failure(Path(self.config.folder)))
             self.start(*ETCDS, *STORES)
             self.wait_until_ready()
             with self.connect(self.primary()) as connection:
                 connection.execute("create table marks (number int primary key)")
-        except BaseException:
-            self.__exit__()
-            raise
+            self._running = stack.pop_all()
         return self
 
     def __exit__(self, *error):
-        control.down(self.config, 0)
-        discard_disks(Path(self.config.folder))
+        self._running.__exit__(*error)
 
     def start(self, *names):
         control.start(self.config, *names, wait=False)
