@@ -113,6 +113,19 @@ def test_an_etcd_that_was_founded_anew_does_not_vouch_for_a_deposed_primary(repl
     assert replicas.lost() == set()
 
 
+def test_a_primary_is_followed_by_two_new_replicas_though_etcd_was_founded_anew(replicas):
+    """As in a new cluster whose etcd loses its quorum while the first copies are made."""
+    _, *standbys = replicas.roles()
+    assert replicas.commit()
+    replicas.kill(*standbys)
+    replicas.kill(*ETCDS)
+    for name in standbys:
+        replicas.swap_disk(name)
+    replicas.start(*ETCDS, *standbys)
+    replicas.wait_until_ready()
+    assert replicas.lost() == set()
+
+
 def test_a_full_disk_is_waited_for_only_if_it_is_ahead(replicas):
     full, forgetful, absent = replicas.roles()
     old = replicas.copy_disk(forgetful)

@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from lookahead.cluster import rules
 from lookahead.cluster.rules import Position, Replica
@@ -120,6 +121,15 @@ def test_a_broken_disk_is_passed_over_only_beside_a_usable_one():
     assert rules.holds_everything(me, [usable, broken])
     assert not rules.holds_everything(me, [Replica("b", disk="empty"), broken])
     assert not rules.holds_everything(me, [Replica("b", position=Position(2, 1), settled=False), broken])
+
+
+def test_a_lone_trusted_primary_is_certain_of_its_timeline_only_beside_both_other_disks():
+    me, empty = Replica("a", position=Position(2, 9), primary=True, trusted=True), Replica("b", disk="empty")
+    behind = Replica("c", position=Position(2, 5), settled=True)
+    assert rules.certain_timeline(me, [empty, behind]) == rules.certain_timeline(me, [empty, empty]) == 2
+    assert rules.certain_timeline(me, [empty]) is None
+    for doubt in {"promised": 3}, {"position": Position(3, 1)}, {"position": None}, {"settled": False}:
+        assert rules.certain_timeline(me, [empty, replace(behind, **doubt)]) is None
 
 
 def test_a_full_primary_makes_way_only_for_two_standbys_with_room():

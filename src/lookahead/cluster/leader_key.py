@@ -64,7 +64,7 @@ class LeaderKey:
         return (await self._read("newest"))[0] == f"{timeline} {await self.founding()}"
 
     async def vouch(self, timeline: int, founding: str) -> None:
-        """Record that two replicas knew of no later timeline, at some time after `founding` was read."""
+        """Record that `rules.certain_timeline` gave this timeline, at some time after `founding` was read."""
         while True:
             said, revision = await self._read("newest")
             if said == (value := f"{timeline} {founding}") or (said and int(said.split()[0]) > timeline):

@@ -77,6 +77,18 @@ def holds_everything(me: Replica, others: Sequence[Replica]) -> bool:
     return all(other.disk != "used" or _is_not_ahead(other, me) for other in others) and me.position is not None
 
 
+def certain_timeline(me: Replica, others: Sequence[Replica]) -> int | None:
+    """The timeline of the last election, if these replicas cannot have missed one.
+
+    Two trusted replicas know it. So does a primary that would pass the start gate, as when both others are new.
+    """
+    trusted = [replica for replica in (me, *others) if replica.trusted]
+    if len(trusted) > 1:
+        return newest_timeline(trusted)
+    leads_all = me.trusted and current_primary([me, *others]) is me and holds_everything(me, others)
+    return newest_timeline([me]) if leads_all else None
+
+
 def lost_nothing(me: Replica, others: Sequence[Replica], reached: Position, followers: Collection[str]) -> bool:
     """The gate for a primary whose server has crashed: it is back where it was last seen, and no standby is ahead.
 

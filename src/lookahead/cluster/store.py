@@ -403,9 +403,8 @@ class StoreNode(Supervisor[Replica]):
         """Tell an etcd that was founded after the last election which timeline is the newest."""
         if (founding := await self._key.founding()) != self._vouched_to:
             asked = await asyncio.gather(*(ask(self.session, peer, "status", Replica) for peer in self.peers))
-            trusted = [replica for replica in (await self.status(), *asked) if replica and replica.trusted]
-            if len(trusted) > 1:
-                await self._key.vouch(rules.newest_timeline(trusted), founding)
+            if timeline := rules.certain_timeline(await self.status(), [other for other in asked if other]):
+                await self._key.vouch(timeline, founding)
                 self._vouched_to = founding
 
     async def _claim(self, others: list[Replica]) -> None:
