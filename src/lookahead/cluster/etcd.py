@@ -119,6 +119,7 @@ class EtcdNode(Supervisor[Member]):
             "initial-cluster-token": "".join(founders),
             "strict-reconfig-check": "false",
             "pre-vote": "true",
+            "unsafe-no-fsync": "true",  # Its disk is never read again, and a slow one would cost the quorum.
             "heartbeat-interval": 200,
             "election-timeout": 1000,
             "auto-compaction-mode": "revision",

@@ -22,6 +22,7 @@ from lookahead.core import disk
 from lookahead.core.config import Config, Node
 
 _SKIPPED = "# This timeline was promised in an election that did not finish.\n"
+_NO_SYNC = "--no-sync"  # PostgreSQL's programs sync their thousand files one at a time. `disk.sync_tree` follows.
 _STATE = f"""
 select not pg_is_in_recovery(),
        (select wait_event from pg_stat_activity where backend_type = 'startup'),
@@ -100,17 +101,26 @@ class Postgres:
         password_file = self._credentials.with_name("password")
         password_file.write_text(self._password)
         options = ["--data-checksums", "--auth=scram-sha-256", "--encoding=UTF8", "--locale=C", "--username=lookahead"]
-        options.append(f"--wal-segsize={settings.LOG_FILE_MEGABYTES}")
+        options += [f"--wal-segsize={settings.LOG_FILE_MEGABYTES}", _NO_SYNC]
         if await programs.succeeds(self._programs / "initdb", *options, "--pwfile", password_file, self._fresh):
+            await asyncio.to_thread(disk.sync_tree, self._fresh)
             self._adopt_fresh()
 
     async def copy(self, source: Node) -> bool:
         """Replace the disk with a copy of another replica's. The old one stays until the copy is whole and checked."""
         shutil.rmtree(self._fresh, ignore_errors=True)
-        options = ["--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--dbname", self._login(source)]
+        options = [
+            "--checkpoint=fast",
+            "--wal-method=stream",
+            "--no-manifest",
+            _NO_SYNC,
+            "--dbname",
+            self._login(source),
+        ]
         try:
             if not await programs.succeeds(self._programs / "pg_basebackup", *options, "--pgdata", self._fresh):
                 return False
+            await asyncio.to_thread(disk.sync_tree, self._fresh)
             position = await scrub.position_of(self._login(source))
             if path := await asyncio.to_thread(scrub.false_header_in_copy, self._fresh, position):
                 log.warning("the copy has a damaged page in %s", path)
