@@ -32,7 +32,7 @@ def test_a_new_config_is_private_and_on_loopback(path):
 def test_stopped_clusters_do_not_share_ports(tmp_path, monkeypatch):
     monkeypatch.setattr(layout.tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr("lookahead.cluster.ports._BLOCKS", range(10240, 10240 + 60 * 32, 32))
-    monkeypatch.setattr("lookahead.cluster.ports._hold", lambda first: True)  # As if each command had ended.
+    monkeypatch.setattr("lookahead.cluster.ports._hold", lambda *_: True)  # As if each command had ended.
     configs = [layout.create(tmp_path / str(number)) for number in range(30)]
     ports = [port for config in configs for node in config.nodes for port in node.ports.values()]
     assert len(set(ports)) == len(ports)

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from lookahead.cluster import layout
+from lookahead.cluster import layout, ports
 from lookahead.cluster.zones import weak_spots
 from lookahead.core.config import load
 from lookahead.core.errors import UsageError
@@ -47,3 +47,11 @@ def test_ports_that_are_not_bound_yet_are_kept_from_a_command_with_another_tempo
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     rival = subprocess.run([sys.executable, "-c", CHOOSES_AMONG, str(first), tmp_path], capture_output=True, text=True)
     assert "no free ports" in rival.stderr and not rival.stdout
+
+
+def test_a_block_that_is_still_being_handed_out_is_kept_however_many_are_chosen_later(tmp_path):
+    first = next(in_use := ports.free_ports(tmp_path))
+    for _ in range(ports._MOST_HOLDS):
+        next(ports.free_ports(tmp_path))
+    rival = subprocess.run([sys.executable, "-c", CHOOSES_AMONG, str(first), tmp_path], capture_output=True, text=True)
+    assert "no free ports" in rival.stderr and next(in_use) == first + 1

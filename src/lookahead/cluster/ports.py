@@ -11,7 +11,7 @@ import random
 import socket
 import tempfile
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from lookahead.core.errors import UsageError
@@ -25,16 +25,18 @@ _holds: list[socket.socket] = []
 def free_ports(folder: Path) -> Iterator[int]:
     """Yield unused ports, which other clusters then avoid for as long as `folder` exists.
 
-    Once every block is noted for some cluster, those that were noted the longest ago are used again.
+    Once every block is noted for some cluster, those that were noted the longest ago are used again. But a block
+    stays held for as long as this generator lives, since more of its ports may yet be taken.
     """
     blocks = random.SystemRandom().sample(_BLOCKS, len(_BLOCKS))
-    while first := next(filter(_hold, sorted(blocks, key=_noted_at)), None):
-        blocks.remove(first)
-        with suppress(OSError):
-            _note(first).parent.mkdir(mode=0o700, exist_ok=True)
-            _note(first).unlink(missing_ok=True)
-            _note(first).symlink_to(folder)
-        yield from range(first, first + _BLOCK)
+    with ExitStack() as in_use:
+        while first := next((block for block in sorted(blocks, key=_noted_at) if _hold(block, in_use)), None):
+            blocks.remove(first)
+            with suppress(OSError):
+                _note(first).parent.mkdir(mode=0o700, exist_ok=True)
+                _note(first).unlink(missing_ok=True)
+                _note(first).symlink_to(folder)
+            yield from range(first, first + _BLOCK)
     raise UsageError("this machine has no free ports: stop some of its servers")
 
 
@@ -51,7 +53,7 @@ def _noted_at(first_port: int) -> float:
     return 0.0
 
 
-def _hold(first_port: int) -> bool:
+def _hold(first_port: int, in_use: ExitStack) -> bool:
     """Take a block for this process, unless another has it or one of its ports is in use.
 
     The hold is an abstract socket, whose name is seen by all who share the ports, whatever their user or $TMPDIR.
@@ -65,6 +67,7 @@ def _hold(first_port: int) -> bool:
     except OSError:
         hold.close()
         return False
+    in_use.enter_context(hold.dup())
     _holds.append(hold)
     if len(_holds) > _MOST_HOLDS:
         _holds.pop(0).close()
