@@ -19,7 +19,7 @@ MARKS = """
     folder, row = sys.argv[1:]
     with open(f"{folder}/began", "a") as file:
         print(row, file=file)
-    print(row, flush=True)
+    print(row + "." * 1_000_000 * row.startswith("long"), flush=True)
     while row.startswith("wait") and not os.path.exists(f"{folder}/go"):
         time.sleep(0.05)
 """
@@ -99,7 +99,8 @@ def test_few_rows_are_in_the_queue_and_cancelling_all_runs_stops_the_rest(start_
 
 def test_a_batch_outlives_a_runner_and_each_gateway(start_cluster, submit, tmp_path, monkeypatch):
     cluster = start_cluster("--runners=2", "--gateways=2")
-    client, rows = Client(cluster.config), [f"wait{number}" for number in range(4)] + list(map(str, range(500)))
+    # More output than the sockets hold, so the gateway that is killed last cannot have sent all the results.
+    client, rows = Client(cluster.config), [f"{'wait' if number < 4 else 'long'}{number}" for number in range(64)]
     submit(client, "hardy", rows, max_live=4)
     wait_until(lambda: began(tmp_path) == rows[:4])
     wait_until(lambda: all(client.logs(f"hardy.{number + 1}")[0] for number in range(4)))
@@ -110,10 +111,15 @@ def test_a_batch_outlives_a_runner_and_each_gateway(start_cluster, submit, tmp_p
     (tmp_path / "go").touch()
     assert client.wait_batch("hardy").has_succeeded
     monkeypatch.setattr(gateways.Gateways, "_in_order", lambda self, _: self._nodes[::-1])
-    results = client.results("hardy")
+    results, exchange, asked = client.results("hardy"), Gateways._exchange, []
+    monkeypatch.setattr(Gateways, "_exchange", lambda *args: asked.append(args[1].name) or exchange(*args))
     outputs = [next(results).stdout]
     os.killpg(second["pid"], signal.SIGKILL)
-    assert outputs + [result.stdout for result in results] == [f"{row}\n".encode() for row in rows]
+    outputs += [result.stdout for result in results]
+    assert [(output.replace(b".", b""), output.count(b".")) for output in outputs] == [
+        (f"{row}\n".encode(), 1_000_000 * row.startswith("long")) for row in rows
+    ]
+    assert asked[:2] == [second["name"], first["name"]], "the results did not break off"
     assert began(tmp_path) == sorted(rows)
 
 
