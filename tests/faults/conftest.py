@@ -27,7 +27,7 @@ def own_cluster():
     return _cluster
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def _shared():
     with _cluster("--runners", "2", "--gateways", "3", *QUOTAS) as operator:
         yield operator

@@ -5,7 +5,7 @@ from support.replicas import Replicas
 from support.stand_in_runner import Rig
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def replicas():
     with closing(Replicas()) as servers:
         yield servers
