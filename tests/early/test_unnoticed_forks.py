@@ -63,6 +63,20 @@ os.kill(worker.pid, 9), reaper.join()
 """,
     "a lock that a read-only mapping holds": LOCKED.replace("ACCESS", "ACCESS_READ"),
     "a lock that a private mapping holds": LOCKED.replace("ACCESS", "ACCESS_COPY"),
+    "a lock that a mapping holds with no descriptor": """
+import ctypes, fcntl, mmap
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+with open("index", "w") as file:
+    file.write("content")
+with open("index") as file:
+    fcntl.flock(file, fcntl.LOCK_SH)
+    address = libc.mmap(None, 7, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+ask("first")
+libc.munmap(ctypes.c_void_p(address), 7)
+with open("index") as file:
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+""",
     "SIGCHLD": """
 import signal, subprocess
 heard = []

@@ -89,6 +89,26 @@ def test_a_lone_run_tries_whether_one_early_refusal_was_a_limit():
     assert play(scenario, Whimsical(latency=(1, 1))) < 1.6
 
 
+def test_a_lone_run_tries_again_after_two_refusals_among_a_few_calls_that_were_taken():
+    class Thrice(Provider):
+        def _refusal(self, now, tokens):
+            return (429, 0.2) if len(self.log) in (3, 14, 20) else None
+
+    async def scenario(fleet):
+        await (script := fleet.script("batch")).session.open(fresh=True)
+        first = asyncio.create_task(script.ask((keys := script.keys(40))[0]))
+        for key in keys[1:20]:
+            await asyncio.sleep(0.005)
+            script.guess([key])
+        await first
+        script.guess(keys[20:])
+        for key in keys[1:]:
+            await script.ask(key)
+        return script.end()
+
+    assert play(scenario, Thrice(latency=(1, 1))) < 2.5
+
+
 @pytest.mark.parametrize("gateways", [1, 2])
 def test_guesses_are_back_soon_after_an_outage(gateways):
     async def scenario(fleet):

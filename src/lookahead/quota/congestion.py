@@ -452,13 +452,13 @@ class Congestion:
         """Decide at the end of an episode's first pause whether guesses may come back all at once."""
         if not self._episode or self._strikes or self._is_clearing or self._stake > SHORT_PAUSE:
             return False
-        taken = ((call.number, call.level) for call in self._calls.values() if not call.refused)
+        taken = [(call.number, call.level) for call in self._calls.values() if not call.refused]
         self._has_strays = self._episode.is_stray(taken)
-        is_lone_run = self._all_seats() <= 1
-        # A lone run may try once whether one brief refusal was a limit, since nobody else would pay for that.
-        if is_lone_run and self._stake <= _WORKED * self.typical and self._episode.lone_level > self._tried_level + 1:
+        is_lone_run, level = self._all_seats() <= 1, self._episode.doubtful_level(taken)
+        # A lone run may try once whether a few brief refusals were a limit, since nobody else would pay for that.
+        if is_lone_run and self._stake <= _WORKED * self.typical and level > self._tried_level + 1:
             self._has_strays |= self._tried_level > 0
-            self._tried_level = self._episode.lone_level
+            self._tried_level = level
             return True
         return self._has_strays
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 _ENOUGH = 8  # Calls.
 _NEARLY = 0.9
-_RARE = 0.25  # Refusals for each call that was taken.
+_RARE, _FEW = 0.25, 0.5  # Refusals for each call that was taken.
 _OUTAGE_SECONDS = 10.0
 
 
@@ -30,13 +30,15 @@ class Episode:
 
     def is_stray(self, in_flight: Iterable[tuple[int, int]]) -> bool:
         """Tell whether the provider took nearly all later calls, with as many at once. Give each's number and level."""
-        taken = self._answers_at_level + sum(self._is_test(number, level) for number, level in in_flight)
+        taken = self._taken(in_flight)
         return taken >= _ENOUGH and self._refusals <= _RARE * taken
 
-    @property
-    def lone_level(self) -> int:
-        """The calls at once when its only refusal came, or 0 if it has had more."""
-        return self._level if self._refusals == 1 else 0
+    def doubtful_level(self, in_flight: Iterable[tuple[int, int]]) -> int:
+        """Return the calls at once at its first refusal, or 0 if several refusals have shown that to be a limit."""
+        return self._level if self._refusals <= max(1, _FEW * self._taken(in_flight)) else 0
+
+    def _taken(self, in_flight: Iterable[tuple[int, int]]) -> int:
+        return self._answers_at_level + sum(self._is_test(number, level) for number, level in in_flight)
 
     def was_outage(self) -> bool:
         """Tell whether the provider went on refusing nearly every call, however few there were."""
