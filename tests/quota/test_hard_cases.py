@@ -1,6 +1,7 @@
 """A cluster's quota when it is full, crowded by a batch, or holds the calls of lost runners. All on a virtual clock."""
 
 import asyncio
+import math
 from statistics import fmean, median
 
 import pytest
@@ -198,6 +199,23 @@ def test_a_run_has_its_place_in_line_back_once_its_lost_call_has_ended():
     assert started(quota.step(2)) == ["second"]
     quota.release("lost", 3)
     assert started(quota.step(3)) == ["again"]
+
+
+@pytest.mark.parametrize(("rate", "slowdown", "seed"), [(4, 1, 0), (1.3, 3, 1)])
+def test_three_times_what_the_provider_serves_keeps_live_runs_and_waiting_guesses_level(rate, slowdown, seed):
+    async def scenario():
+        cluster = Cluster(140, 2, seed=seed, gap=0.1)
+        cluster.slowdown = slowdown
+        await asyncio.sleep(1)
+        runs = await cluster.arrive(rate, [Shape("fan", 1, 12)], 100 * slowdown)
+        settled, ended = len(cluster.looks), sum(run.ended < math.inf for run in runs)
+        runs += await cluster.arrive(rate, [Shape("fan", 1, 12)], 120 * slowdown)
+        return cluster, cluster.looks[settled:], sum(run.ended < math.inf for run in runs) - ended
+
+    cluster, looks, ended = run_virtually(scenario())
+    assert looks[-1].queued > 400 and ended > 0.85 * 120 * 140 / (13 * 7.7)  # A call takes 7.7 s on average.
+    assert max(look.live for look in looks) < 140 / 2 and max(look.guesses_waiting for look in looks) < 3 * 140
+    assert min(len(gateway.runs) for gateway in cluster.gateways) > cluster.live / 4
 
 
 def test_a_slow_providers_backlog_stays_queued_but_no_chain_waits_there():

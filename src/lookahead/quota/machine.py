@@ -694,12 +694,11 @@ class Quota(Generic[H]):
         """Return how many new runs could sit in empty seats until calls end."""
         return self._turnover.credit(now, self._empty_seats())
 
-    def swamped(self) -> list[Owner]:
-        """Return those who have sure guesses waiting for over half of the slots, if that is for want of slots."""
-        slots = self.limit.slots
-        if not slots or self._committed() < slots - self.limit.reserve:
-            return []
-        return [owner for owner, count in self._sure.items() if count > slots // 2]
+    def sure_waiting(self) -> tuple[tuple[tuple[object, ...], int], ...]:
+        """Return the fields of the few owners with most sure guesses waiting for want of slots, and how many."""
+        if not self.limit.slots or self._committed() < self.limit.slots - self.limit.reserve:
+            return ()
+        return tuple((tuple(owner), count) for owner, count in self._sure.most_common(2))
 
     def has_guesses_out(self) -> bool:
         return self._speculative > 0

@@ -327,7 +327,7 @@ def plan_quota(
     for share in shares:
         want, share.teams = want_of(share.pool, demand), teams
         if share.pool.kind == "slots":
-            want = want._replace(credit=gate.quota.credit(gate.now()))
+            want = want._replace(credit=gate.quota.credit(gate.now()), sure=gate.quota.sure_waiting())
         if teams:
             want = want._replace(teams=tuple(map(tuple, gate.quota.asks(share.pool.kind, gate.now()))))
         share.plan(want, others, now, failing)

@@ -8,8 +8,9 @@ No guess starts in a quota that seats fill, so one team's batch would cost all o
 guesses, a batch starts only as many runs as leave them room, within their shares. That room partly idles, so it
 is left only in a large quota, and never out of the batch's own share.
 
-A quota can also be full of sure guesses, as when its provider is slow. One more run of a program whose live runs have
-many of those waiting would only take slots from them. It stays queued, for part of the time that such runs gain.
+A quota can also be full of sure guesses, as when its provider is slow. One more run of a line whose live runs have many
+of those waiting would only take slots from them, so `feed` bounds that line. A run stays queued for this only while it
+would gain its wait back, or would have had to wait under plain Python too. A batch ends soonest with the quota full.
 """
 
 from __future__ import annotations
@@ -23,6 +24,7 @@ from typing import NamedTuple
 from lookahead.core.quotas import base_of
 from lookahead.gateway.members.peers import Peers
 from lookahead.gateway.members.shares import Share
+from lookahead.gateway.runs.feed import Feed, is_noticed, strain_of
 from lookahead.gateway.runs.places import Places
 from lookahead.gateway.runs.programs import Program, Programs
 from lookahead.quota.fairness import Owner
@@ -127,6 +129,7 @@ class Admission:
         self._peers, self._boot, self._turns = peers, boot, Turns()
         self.programs = Programs()
         self._starting: dict[object, _Starting] = {}  # Runs whose demand the quotas may not show yet.
+        self._feeds: dict[tuple[str, Owner], Feed] = {}  # By pool and line.
         self._quiet_since: dict[str, float] = {}  # By pool, while too few of its runs have a call.
 
     def expect(self, run: object, program: Program, team: str = "") -> None:
@@ -142,7 +145,9 @@ class Admission:
     def has_room(self, program: str, arriving: int) -> bool:
         """For one more run, beside so many submits that are under way."""
         known = self.programs[program]
-        if known.gain and any(owner.program == program for owner in self._swamped()):
+        swamped = (owner for share in self._peers.shares for owner, it in self._sure(share).items() if is_noticed(it))
+        fed = (owner for (_, owner), feed in self._feeds.items() if not feed.is_over(time.monotonic()))
+        if any(owner.program == program for owner in (*swamped, *fed)):
             return False
         return all(
             room.runs > arriving for quota, room in self._rooms(one_by_one=True).items() if known.may_need(quota)
@@ -156,13 +161,13 @@ class Admission:
         ]
         crowds += [places] if places else []
         self._note_landing(lines)
-        swamped = self._swamped()
-        kept = {line for line in lines if _owner_of(line) in swamped}
-        kept = set(filter(self._can_wait, kept))
+        fed = self._fed(lines)
 
         def admit(line: Line) -> bool:
-            if line in kept or not all(crowd.admits(line) for crowd in crowds):
+            if fed.get(line, 1) <= 0 or not all(crowd.admits(line) for crowd in crowds):
                 return False
+            if line in fed:
+                fed[line] -= 1
             for crowd in crowds:
                 crowd.add(line)
             return True
@@ -179,16 +184,49 @@ class Admission:
                     gate = self._peers.hub.gates[pool.quota]
                     gate.quota.landing.note(map(_owner_of, batches), live, pool.total, gate.now())
 
-    def _swamped(self) -> set[Owner]:
-        quotas = (share.pool.quota for share in self._peers.shares if share.pool.kind == "slots")
-        return {owner for quota in quotas for owner in self._peers.hub.gates[quota].quota.swamped()}
+    def _wants(self, share: Share) -> list[Want]:
+        """Return what this gateway and all other live ones want of a pool."""
+        others = (it.report for it in self._peers.members if it.state == "live" and it.boot != self._boot)
+        return [share.want, *(report.wants[share.name] for report in others if share.name in report.wants)]
 
-    def _can_wait(self, line: Line) -> bool:
-        """Tell whether a line's first run can be left to a gateway with fewer, or would gain back its wait so far."""
+    def _sure(self, share: Share) -> dict[Owner, float]:
+        """Return the strain that each line's sure guesses put on a pool."""
+        sure: Counter[Owner] = Counter()
+        for fields, count in (each for want in self._wants(share) for each in want.sure):
+            sure[Owner(*fields)] += count
+        return {owner: strain_of(count, share.pool.total) for owner, count in sure.items()}
+
+    def _fed(self, lines: Sequence[Line]) -> dict[Line, int]:
+        """Return how many runs this gateway may add of each line whose guesses fill a quota."""
+        now, rooms = time.monotonic(), dict[Line, int]()
+        self._feeds = {key: feed for key, feed in self._feeds.items() if not feed.is_over(now)}
+        for share in self._peers.shares:
+            if not ((strains := self._sure(share)) or self._feeds):
+                continue
+            wants, slots = self._wants(share), share.pool.total
+            in_use = sum(want.busy for want in wants) / max(1, slots - share.pool.reserve)
+            for line in lines:
+                key = share.name, (owner := _owner_of(line))
+                if is_noticed(strain := strains.get(owner, 0.0)) and key not in self._feeds:
+                    self._feeds[key] = Feed(line, now)
+                if feed := self._feeds.get(key):
+                    feed.observe(line, strain, now)
+                    most = feed.most(line, strain, slots, in_use, self._gains_its_wait(line))
+                    if is_noticed(strain) and self._has_many():
+                        rooms[line] = 0
+                    elif line.running and most is not None:
+                        room = math.ceil((most - line.running) / len(wants))
+                        rooms[line] = min(room, rooms.get(line, room))
+        return rooms
+
+    def _has_many(self) -> bool:
+        """Tell whether to leave scarce places to gateways with fewer runs. The one with the submits would get most."""
         reports = {it.boot: it.report for it in self._peers.members if it.state == "live"}
         own = reports[self._boot].running if self._boot in reports else 0
-        if any(it.room and it.running < _FEWER * own for it in reports.values()):
-            return True
+        return any(it.room and it.running < _FEWER * own for it in reports.values())
+
+    def _gains_its_wait(self, line: Line) -> bool:
+        """Tell whether a line's first run would gain back its wait so far."""
         lead = self._peers.hub.store_lead
         return lead is not None and time.monotonic() + lead - line.oldest < _PATIENCE * self.programs[line.program].gain
 
@@ -246,7 +284,8 @@ class Admission:
         added = demand.needed + demand.empty_seats + max(unjoined, demand.runs_waiting) - reported.seats
         # Where guesses have a part of the reserve, more runs than there are free slots would be seated on credit.
         limit = self._peers.hub.gates[share.pool.quota].quota.limit
-        free_here = share.size - demand.floor - max(unjoined, demand.runs_waiting)
+        # Slots beyond its target may be given away before a new run has its seat.
+        free_here = min(share.size, share.target) - demand.floor - max(unjoined, demand.runs_waiting)
         is_lent = limit.on_credit and not limit.cancellable and demand.guesses_waiting
         rooms = {}
         for team in teams:

@@ -17,11 +17,11 @@ LEAST = 32  # So that a few heavy runs, or a flood of requests, cannot shut out 
 ON_TRUST = 256  # Runs whose cost is not known yet, for a node that has a whole core to spare.
 LEAST_GUESSING = 16
 _FEW = 8  # So few runs show no pace.
-_CARRYING_SECONDS = 10.0  # About how long a run takes to show its cost, unless its calls end sooner.
+CARRYING_SECONDS = 10.0  # About how long a run takes to show its cost, unless its calls end sooner.
 _CALLS_TO_SHOW = 2
 _RISING_SECONDS, _FADING_SECONDS = 1.0, 3.0  # Load is believed sooner than relief.
 _FULL_CORE = 0.9
-_GAIN_WHEN_BUSY = 0.25  # Work batches by itself as the load rises, so even a full core may carry some more.
+GAIN_WHEN_BUSY = 0.25  # Work batches by itself as the load rises, so even a full core may carry some more.
 _SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may guess.
 _AT_EASE = 0.5  # A strain.
 _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
@@ -47,7 +47,7 @@ class Reading(NamedTuple):
     programs: Mapping[str, int] = {}  # The live runs of each.
 
 
-def _towards(old: float, new: float, steps: float) -> float:
+def towards(old: float, new: float, steps: float) -> float:
     return new + (old - new) * math.exp(-steps)
 
 
@@ -64,16 +64,16 @@ class Permits:
     def observe(self, reading: Reading) -> None:
         seconds, runs = reading.seconds, reading.runs
         strain = min(_SHED_ALL, max(reading.strain, min(_MOST_STORE_STRAIN, reading.store_strain)))
-        self.strain = _towards(self.strain, strain, seconds / self._memory(self.strain, strain))
-        self._busy = _towards(self._busy, reading.busy, seconds / self._memory(self._busy, reading.busy))
-        self._wariness = max(min(1.0, self.strain), _towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
+        self.strain = towards(self.strain, strain, seconds / self._memory(self.strain, strain))
+        self._busy = towards(self._busy, reading.busy, seconds / self._memory(self._busy, reading.busy))
+        self._wariness = max(min(1.0, self.strain), towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
         is_lull = self._note_pace(reading)
-        shown = max(seconds / _CARRYING_SECONDS, reading.finished / (_CALLS_TO_SHOW * max(1, runs)))
-        self._carried = _towards(self._carried, runs, shown)
-        self._backlog = _towards(self._backlog, min(1.0, reading.backlog), seconds / _FADING_SECONDS)
+        shown = max(seconds / CARRYING_SECONDS, reading.finished / (_CALLS_TO_SHOW * max(1, runs)))
+        self._carried = towards(self._carried, runs, shown)
+        self._backlog = towards(self._backlog, min(1.0, reading.backlog), seconds / _FADING_SECONDS)
         idle = max(0.0, 1 - self._busy / _FULL_CORE)
         # With a backlog, further runs would finish nothing more. They get only time that the node has no use for.
-        gain = min(1.0, max(_GAIN_WHEN_BUSY * (1 - self._backlog), 2 * idle)) if self.strain < 1 else _GAIN_WHEN_BUSY
+        gain = min(1.0, max(GAIN_WHEN_BUSY * (1 - self._backlog), 2 * idle)) if self.strain < 1 else GAIN_WHEN_BUSY
         on_trust = ON_TRUST * idle * (1 - self._wariness)
         most = self._carried * (1 + gain * (1 - self.strain)) + on_trust
         if reading.store_strain >= 1:
@@ -81,7 +81,7 @@ class Permits:
         elif is_lull:
             most = min(most, self._ceiling)
         elif runs > _FEW:  # Each finished call earns a permit. Runs that hardly ever call earn them only slowly.
-            earned = reading.finished + on_trust * seconds / _CARRYING_SECONDS
+            earned = reading.finished + on_trust * seconds / CARRYING_SECONDS
             most = min(most, self._ceiling + earned)
             self._ceiling = max(most, min(self._ceiling, ON_TRUST * (1 - self._wariness)))
         else:
@@ -104,7 +104,7 @@ class Permits:
     def _note_pace(self, reading: Reading) -> bool:
         """Tell whether runs are finishing far fewer calls than usual, and so cost less than they are going to."""
         pace = reading.finished / reading.seconds / max(1, reading.runs)
-        self._pace = _towards(self._pace, pace, reading.seconds / _PACE_SECONDS)
+        self._pace = towards(self._pace, pace, reading.seconds / _PACE_SECONDS)
         if reading.runs <= _FEW:
             self._usual_pace, self._others_for = _FIRST_PACE, 0.0
             return False
@@ -114,8 +114,8 @@ class Permits:
         self._others_for = self._others_for + reading.seconds if are_others else 0.0
         if self._others_for >= _SHOWING_SECONDS:
             self._usual_pace = self._pace
-        memory = _CARRYING_SECONDS if self._pace > self._usual_pace else _USUAL_SECONDS
-        self._usual_pace = _towards(self._usual_pace, self._pace, reading.seconds / memory)
+        memory = CARRYING_SECONDS if self._pace > self._usual_pace else _USUAL_SECONDS
+        self._usual_pace = towards(self._usual_pace, self._pace, reading.seconds / memory)
         if self._pace >= self._usual_pace:
             self._usual_programs = programs
         return self._pace + _NO_PACE < _LULL * self._usual_pace
