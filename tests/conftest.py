@@ -19,7 +19,7 @@ from support.stalls import changes_for  # noqa: E402
 from lookahead.sim.process import Simulator  # noqa: E402
 from lookahead.sim.settings import REAL_LATENCY  # noqa: E402
 
-pytest_plugins = ["support.batches", "support.causes", "support.stalls", "support.tiers"]
+pytest_plugins = ["support.batches", "support.causes", "support.last_words", "support.stalls", "support.tiers"]
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")

@@ -13,6 +13,7 @@ from lookahead.cluster.ports import free_ports
 from lookahead.cluster.programs import postgres_folder
 
 _USER = "nobody" if os.getuid() == 0 else None
+_MEMORY, _AMPLE_BYTES = "/dev/shm", 30 << 30
 _SETTINGS = "listen_addresses='127.0.0.1'\nunix_socket_directories=''\nsynchronous_standby_names='ANY 1 (*)'\n"
 # pg_ctl detaches a server, so it would outlive a test run that is killed. This ends them once its input is closed.
 _SWEEP = 'read -r _; for data in "$1"/*/; do "$0" stop -D "$data" -m immediate; done; rm -rf "$1"'
@@ -22,9 +23,16 @@ _reservation = tempfile.TemporaryDirectory(prefix="ports-")  # The ports are thi
 free_port = free_ports(Path(_reservation.name)).__next__
 
 
+def _memory_if_ample():
+    """No test cuts these servers' power, so a disk would add only its stalls. A benchmark keeps the disk."""
+    if "PYTEST_CURRENT_TEST" in os.environ and os.access(_MEMORY, os.W_OK):
+        return _MEMORY if shutil.disk_usage(_MEMORY).free > _AMPLE_BYTES else None
+    return None
+
+
 class Replicas:
     def __init__(self):
-        self.folder = Path(tempfile.mkdtemp(prefix="replicas"))
+        self.folder = Path(tempfile.mkdtemp(prefix="replicas", dir=_memory_if_ample()))
         if _USER:
             shutil.chown(self.folder, _USER)
         self._sweeper = subprocess.Popen(
