@@ -18,6 +18,10 @@ def side_by_side(*jobs):
     threads = [threading.Thread(target=job) for job in jobs]
     [thread.start() for thread in threads], [thread.join() for thread in threads]
 
+def stand_still():
+    "For longer than replay's patience. Then the other threads have a moment to notice."
+    ctypes.PyDLL(None).usleep(3_200_000), ctypes.CDLL(None).usleep(700_000)
+
 async def with_client(work):
     async with httpx.AsyncClient(timeout=None) as client:
         await work(client)
@@ -33,6 +37,24 @@ async def one(client, n):
     await client.get(f"{URL}/together/20/{n}")
     seen.append(n)
 asyncio.run(with_client(lambda client: asyncio.gather(*(one(client, n) for n in range(20)))))
+""",
+    "threads in a process that stands still on replay": """
+def early():
+    FIRST or (ctypes.CDLL(None).usleep(200_000), stand_still())
+    seen.append(tool(abs)(1)), gates[0].set()
+def late():
+    FIRST and gates[0].wait()
+    seen.append(tool(abs)(2))
+side_by_side(early, late)
+""",
+    "batches from a queue, in a process that stands still on replay": """
+items = queue.Queue()
+def write():
+    FIRST or (ctypes.CDLL(None).usleep(200_000), stand_still())
+    seen.append([items.get(), items.qsize()]), gates[0].set()
+def put():
+    items.put(0), FIRST and gates[0].wait(), items.put(1)
+side_by_side(write, put)
 """,
     "tools that are cancelled as they wait to return, behind the winner": """
 @tool(prefetch=True)

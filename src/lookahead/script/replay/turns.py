@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from time import monotonic, process_time
+from time import process_time
 
+from lookahead.process import patience
 from lookahead.record.past import Diverged
 
 TYPE_CHECKING = False
@@ -63,12 +64,12 @@ class Turns:
                 return
             is_one_asleep = not strands.asleep.isdisjoint(inner.step.strand for inner in others)
             if len(others) != count or is_one_asleep:
-                count, since = len(others), monotonic()
-            elif equal and monotonic() > since + _CLAIM:
+                count, since = len(others), patience.now()
+            elif equal and patience.has_run_out(since, _CLAIM):
                 if self._earlier.has_loose_changes:
                     raise Diverged(equal[0].step, step._replace(shown=f"{step.shown}, from another thread than before"))
                 self._is_reshuffled = True
-            elif monotonic() > since + _PATIENCE:
+            elif patience.has_run_out(since, _PATIENCE):
                 raise Diverged(others[0].step, step)
             yield
 
@@ -85,11 +86,11 @@ class Turns:
         while effects := self.effects_left():
             is_one_asleep = not strands.asleep.isdisjoint(step.strand for step in effects)
             if len(effects) != count or is_one_asleep or order.is_on_its_way():
-                count, began, since, cpu = len(effects), monotonic(), monotonic(), process_time()
-            elif monotonic() > since + _PATIENCE:
-                if process_time() - cpu < _PATIENCE / 4 or monotonic() > began + _LONGEST_WORK:
+                count, began, since, cpu = len(effects), patience.now(), patience.now(), process_time()
+            elif patience.has_run_out(since, _PATIENCE):
+                if process_time() - cpu < _PATIENCE / 4 or patience.now() > began + _LONGEST_WORK:
                     break
-                since, cpu = monotonic(), process_time()
+                since, cpu = patience.now(), process_time()
             for _ in range(_TICKS_A_LOOK):
                 yield
         return effects

@@ -11,8 +11,9 @@ from __future__ import annotations
 from _weakref import ref
 from collections import deque
 from contextlib import contextmanager, nullcontext
-from time import monotonic, process_time
+from time import process_time
 
+from lookahead.process import patience
 from lookahead.process.threads import get_ident, pause
 from lookahead.record import facts
 
@@ -126,16 +127,16 @@ class Glances:
     def _await(self, known: _Queue, is_ready: Callable[[], bool]) -> None:
         """It gives the queue up once nothing is being replayed, computed or slept through."""
         steps, last, cpu = self._steps, None, 0.0
-        began = changed = idle_since = monotonic()
+        began = changed = idle_since = patience.now()
         while not (is_ready() or known.is_off):
             steps.order.baton.rest()
-            pause(min(_TICK, (monotonic() - began) / 4))
-            now, state = monotonic(), (len(known.due), known.taken, known.admitted, steps.count)
+            pause(min(_TICK, (patience.now() - began) / 4))
+            now, state = patience.now(), (len(known.due), known.taken, known.admitted, steps.count)
             if state != last:
                 last, changed, idle_since, cpu = state, now, now, process_time()
             elif steps.order.is_on_its_way() and now < changed + _LONGEST_WORK:
                 idle_since, cpu = now, process_time()
-            elif now > idle_since + self._patience:
+            elif patience.has_run_out(idle_since, self._patience):
                 if process_time() - cpu < (now - idle_since) / 4 or now > changed + _LONGEST_WORK:
                     self._patience = max(_LEAST_PATIENCE, self._patience / 10)
                     known.let_go()

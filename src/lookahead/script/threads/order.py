@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections import Counter, deque
 from time import monotonic, process_time, thread_time
 
-from lookahead.process import origin
+from lookahead.process import origin, patience
 from lookahead.process.threads import CROWD
 from lookahead.record.past import START
 from lookahead.record.trail import Woke
@@ -271,11 +271,11 @@ class Order:
                 bell.seconds = seldom(len(self._bells))
                 yield bell
             while self._is_ahead_of(wait) and (head := self._head()) is not None:
-                now, cpu = monotonic(), process_time() - self._spent_waiting
+                now, cpu = patience.now(), process_time() - self._spent_waiting
                 diverted = self._suspects and self._suspect_at(head)
                 if head is not last or (self.is_on_its_way() and not diverted):
                     last, since, idle_since, worked = head, now, now, cpu
-                elif now > idle_since + (_LONGEST_LOCK if self._may_get_lock(head) else self._patience):
+                elif patience.has_run_out(idle_since, _LONGEST_LOCK if self._may_get_lock(head) else self._patience):
                     is_at_work = cpu - worked > self._patience / 4 and now < since + _LONGEST_WORK
                     if is_at_work and not self._strands.has_ended(self._due.get(head)):
                         idle_since, worked = now, cpu

@@ -5,10 +5,9 @@ A worker may have its own name, session, account or file, and all of those can r
 
 from __future__ import annotations
 
-from time import monotonic
 from weakref import WeakValueDictionary
 
-from lookahead.process import origin
+from lookahead.process import origin, patience
 from lookahead.process.threads import get_ident
 from lookahead.record import facts
 from lookahead.script.patches import wrap
@@ -77,8 +76,8 @@ class Takers:
         last, since = None, 0.0
         while self.keeps_to_record and self.of(job := next_job()) not in (None, worker):
             if job != last or not has_come():
-                last, since = job, monotonic()
-            elif monotonic() > since + _PATIENCE or self._steps.order.has_given_up:
+                last, since = job, patience.now()
+            elif patience.has_run_out(since, _PATIENCE) or self._steps.order.has_given_up:
                 self._has_given_up = True
             self.changed.wait(_LOOK_AGAIN)
 
