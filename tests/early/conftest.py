@@ -14,6 +14,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from support.stalls import STEADY_SHADOW
 from support.waiting import wait_until
 
 PRELUDE = """
@@ -112,6 +113,7 @@ class World(ThreadingHTTPServer):
 
 @pytest.fixture
 def world(scripts):
+    scripts.changes |= STEADY_SHADOW
     with World(scripts) as server, server.model:
         for each in server, server.model:
             threading.Thread(target=each.serve_forever, args=(0.02,), daemon=True).start()

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 from shadow.test_reads import SLOW_READ
+from support.stalls import STEADY_SHADOW
 from support.waves import check_waves
 
 from lookahead.core.identity import Ledger
@@ -79,7 +80,7 @@ def test_a_real_wait_beside_a_slow_disk_counts(machine):
 
 def test_the_runtimes_own_work_on_a_request_is_no_wait(scripts):
     never_blocked = "has_kept_core_since, has_waited_since = lambda _: True, lambda *_: False"
-    scripts.changes = {"script.ordering.brief_waits": never_blocked}  # Its time on a core still counts.
+    scripts.changes = STEADY_SHADOW | {"script.ordering.brief_waits": never_blocked}  # Its time on a core still counts.
     source = """
 import time
 from lookahead.transport import routes

@@ -5,7 +5,7 @@ fails a test that counts calls or holds answers until they overlap. So such a te
 calls of functions that wait still count, while time spent blocked or busy and switches of context do not.
 
 A test with `real_waits` runs as shipped, and must pass however many stalls there are. `pytest --false-waits` checks
-that, by having such runs take every gap between two calls for a wait.
+that, by having such runs and their shadows take every gap between two calls for a wait, and not await the sidecar.
 """
 
 import sys
@@ -17,12 +17,15 @@ MARKS = {
 FOLDERS_WITH_NO_STALLS = {"agent", "core", "early", "report", "shadow", "transport"}
 """Most of their tests count calls. In other folders, `real_waits` is the default."""
 
-_NO_STALLS = {
-    "script.ordering.waits": "_BLOCKED = _BUSY = 1000",
-    "script.ordering.brief_waits": "has_waited_since = lambda *_: False",
+STEADY_SHADOW = {
     "shadow.pauses": "times_blocked = lambda: 0",
     "shadow.lanes.runtime": "_BLOCKED = 1000",
     "script.liaison": "_AGENT_STARTS_IN = 60",  # Until then, a tool's first call waits for the sidecar.
+}
+"""The part of `no_stalls` that a test with `real_waits` needs, if it waits for a lookup to go early."""
+_NO_STALLS = STEADY_SHADOW | {
+    "script.ordering.waits": "_BLOCKED = _BUSY = 1000",
+    "script.ordering.brief_waits": "has_waited_since = lambda *_: False",
 }
 _STALLED_WATCH = """
 class Watch(Watch):
@@ -33,6 +36,9 @@ class Watch(Watch):
 _FALSE_WAITS = {
     "script.ordering.waits": _STALLED_WATCH,
     "script.ordering.brief_waits": "has_kept_core_since = lambda _: False",
+    "shadow.pauses": "note_if_blocked = lambda *_: wait()",
+    "shadow.lanes.runtime": "_BLOCKED = -1",
+    "script.liaison": "_AGENT_STARTS_IN = 0",
 }
 # Each module is changed as it loads, so a run and its shadow import what they would have, and when.
 _LAUNCHER = """

@@ -25,9 +25,10 @@ ORDERS = {"in order": ["--sequential", *READS], "ahead": READS}
 
 @pytest.fixture
 def trial(scripts, tls, tls_server, server, library, seed):
-    """The observer's command line, and the two servers, whose `seen` it has not cleared."""
+    """The observer's command line, and the requests that its two servers have seen, in their order."""
     context, ca_file = tls
     with Misbehaving() as open_server, Misbehaving(context) as secure, closed_port() as closed:
+        seen = secure.seen = open_server.seen
         drawn = cases(seed * 8 + [*LIBRARIES, "client"].index(library), 60, RACES.get(library, ()))
         asked = [
             [method, (secure if n // 20 == 1 else open_server).url + path, *rest]
@@ -37,14 +38,13 @@ def trial(scripts, tls, tls_server, server, library, seed):
         asked += [["POST", url + "/write/0", kind, False] for url in unreachable for kind in ("bytes", "generator")]
         (scripts.folder / "cases.json").write_text(json.dumps([str(ca_file), asked]))
         script = shutil.copy(Path(__file__).with_name("observer.py"), scripts.folder)
-        yield [script, library, scripts.folder / "cases.json"], (open_server, secure)
+        yield [script, library, scripts.folder / "cases.json"], seen
 
 
-def taken(servers):
-    seen = [request for server in servers for request in server.seen]
-    for server in servers:
-        server.seen.clear()
-    return seen
+def taken(seen):
+    requests = seen.copy()
+    del seen[: len(requests)]
+    return requests
 
 
 def effects(seen):
@@ -82,48 +82,48 @@ def has_ended_alike(outcome, plain, made, expected, order):
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_the_gateway_behaves_as_the_client_would(scripts, trial, order):
-    command, servers = trial
+    command, seen = trial
     plain = scripts.plain(*command)
     assert plain.code == 0, plain.stderr
-    expected, options = effects(taken(servers)), ["--run-id", "r", *ORDERS[order]]
+    expected, options = effects(taken(seen)), ["--run-id", "r", *ORDERS[order]]
 
     first = scripts.ahead(*command, options=options, env={"DIE": "1"})
-    has_ended = has_ended_alike(first, plain, effects(taken(servers)), expected, order)
+    has_ended = has_ended_alike(first, plain, effects(taken(seen)), expected, order)
 
     again = scripts.ahead(*command, options=options, cwd=first.cwd)
     if has_ended:
         assert_same(again, plain, is_replay=True)
     else:
         assert again.code == 75
-    assert effects(taken(servers)) == []
+    assert effects(taken(seen)) == []
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_a_patched_stack_sends_on_the_same_connections(scripts, trial):
-    command, servers = trial
+    command, seen = trial
     plain = scripts.plain(*command, "touched")
-    expected = taken(servers)
+    expected = taken(seen)
     assert_same(scripts.ahead(*command, "touched", options=READS), plain)
-    assert taken(servers) == expected
+    assert taken(seen) == expected
 
 
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("library", ["client"])
 def test_a_client_on_raw_sockets_has_only_its_marked_requests_taken_over(scripts, trial, order):
-    command, servers = trial
+    command, seen = trial
     plain = scripts.plain(*command)
-    expected = effects(taken(servers))
+    expected = effects(taken(seen))
     outcome = scripts.ahead(*command, options=ORDERS[order])
-    has_ended_alike(outcome, plain, effects(taken(servers)), expected, order)
+    has_ended_alike(outcome, plain, effects(taken(seen)), expected, order)
 
 
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize(("library", "seed"), [("httpx2", 1), ("requests", 1), ("aiohttp", 1)])
 def test_on_a_cluster(scripts, cluster, trial, order):
-    command, servers = trial
+    command, seen = trial
     plain = scripts.plain(*command)
-    expected = effects(taken(servers))
+    expected = effects(taken(seen))
     outcome = scripts.submit(cluster, *command, options=ORDERS[order])
-    has_ended_alike(outcome, plain, effects(taken(servers)), expected, order)
+    has_ended_alike(outcome, plain, effects(taken(seen)), expected, order)
