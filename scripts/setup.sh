@@ -19,7 +19,12 @@ install_lookahead() {
     fi
     if ! cat pyproject.toml ${PINS:+"$PINS"} | cmp -s - "$stamp"; then
         echo "Installing lookahead with its extras ($1) in $VENV" >&2
-        "$VENV/bin/python" -m pip install --quiet --disable-pip-version-check ${PINS:+--constraint "$PINS"} --editable ".[$1]"
+        local install=("$VENV/bin/python" -m pip install --quiet --disable-pip-version-check)
+        if [ -n "${PINS:-}" ]; then # uv is much faster, but does not read a user's pip.conf.
+            "${install[@]}" --constraint "$PINS" uv
+            install=("$VENV/bin/python" -m uv pip install --quiet --link-mode copy --compile-bytecode --constraint "$PINS")
+        fi
+        "${install[@]}" --editable ".[$1]"
         cat pyproject.toml ${PINS:+"$PINS"} >"$stamp"
     fi
     PATH=$(cd "$VENV/bin" && pwd):$PATH

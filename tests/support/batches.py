@@ -12,6 +12,7 @@ import pytest
 from support.tiers import tier_of
 
 _OWN_CLUSTERS = {"start_cluster", "own_cluster"}
+_FOLDERS_OF_OWN_CLUSTERS = {"bench", "cluster"}
 _ALONE, _FEW, _MANY = 1, 8, 60
 _LAST_CLUSTER = 0.6  # The share of the other tests that come before it. The rest fill the time until it has ended.
 
@@ -22,7 +23,8 @@ def batch_size(item):
         return _MANY
     if tier_of(item) != "clusters":
         return _FEW
-    return _ALONE if item.path.parent.name == "cluster" or _OWN_CLUSTERS.intersection(item.fixturenames) else _MANY
+    has_own = item.path.parent.name in _FOLDERS_OF_OWN_CLUSTERS or _OWN_CLUSTERS.intersection(item.fixturenames)
+    return _ALONE if has_own else _MANY
 
 
 def in_batches(items):
