@@ -5,8 +5,8 @@
 A test that fails only so depends on real time. A busy machine slows all processes alike, so their order mostly holds.
 A pause of one changes the order, and looks to the runtime like a wait in C code, as a stall in the kernel does.
 
-Only descendants of the command are paused, by SIGSTOP. So a test that stops or traces a process itself may fail for no
-fault of its own.
+Only descendants of the command are paused, by SIGSTOP. One that the test stops meanwhile stays stopped, but a test
+that traces a process may fail for no fault of its own.
 """
 
 import argparse
@@ -44,9 +44,17 @@ def reap(command):
     return None
 
 
-def go_on(handle):
-    with contextlib.suppress(ProcessLookupError):
-        signal.pidfd_send_signal(handle, signal.SIGCONT)
+def was_stopped_again(pid):
+    """A SIGSTOP for a process that is stopped already stays pending."""
+    with open(f"/proc/{pid}/status") as lines:
+        status = dict(line.partition(":\t")[::2] for line in lines)
+    return status["State"][0] == "T" and int(status["ShdPnd"], 16) >> (signal.SIGSTOP - 1) & 1
+
+
+def go_on(pid, handle):
+    with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+        if not was_stopped_again(pid):
+            signal.pidfd_send_signal(handle, signal.SIGCONT)
     os.close(handle)
 
 
@@ -57,22 +65,22 @@ def stall(command, spared, options):
     try:
         while (code := reap(command)) is None:
             now = time.monotonic()
-            for handle in [handle for handle, until in paused.items() if until <= now]:
-                del paused[handle]
-                go_on(handle)
+            for pid in [pid for pid, (_, until) in paused.items() if until <= now]:
+                go_on(pid, paused.pop(pid)[0])
             if now >= next_pause:
                 next_pause, which = now + draw.expovariate(options.rate), draw.random()
                 seconds = SHORTEST_PAUSE * (options.longest / SHORTEST_PAUSE) ** draw.random()
-                if pids := [pid for pid in computing_descendants(os.getpid()) if pid not in spared]:
+                if pids := [pid for pid in computing_descendants(os.getpid()) if pid not in spared | paused.keys()]:
                     with contextlib.suppress(ProcessLookupError):
-                        paused[handle := os.pidfd_open(pids[int(which * len(pids))])] = now + seconds
+                        handle = os.pidfd_open(pid := pids[int(which * len(pids))])
+                        paused[pid] = handle, now + seconds
                         signal.pidfd_send_signal(handle, signal.SIGSTOP)
                         count += 1
             time.sleep(0.01)
         return code, count
     finally:
-        for handle in paused:
-            go_on(handle)
+        for pid, (handle, _) in paused.items():
+            go_on(pid, handle)
 
 
 def main():
