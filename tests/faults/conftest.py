@@ -4,12 +4,14 @@ import os
 import signal
 import tempfile
 import uuid
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
 from lookahead.chaos.controls import Operator
+from lookahead.cluster.node import pid_of
+from lookahead.core.config import load
 
 QUOTAS = ("--quota", "model=10", "--quota", "single=1", "--cancellable", "model", "--cancellable", "single")
 
@@ -37,9 +39,15 @@ def _shared():
 def nodes(_shared):
     """Two runners and three gateways, made whole again after the test."""
     yield _shared
-    names = list(_shared.nodes())
-    _shared.signal(names, signal.SIGCONT)
-    _shared.start(names, wait=True)
+    config, dead = load(_shared.config), []
+    for node in config.nodes:
+        if pid := pid_of(config, node):
+            with suppress(ProcessLookupError):
+                os.killpg(pid, signal.SIGCONT)
+        else:
+            dead.append(node.name)
+    if dead:
+        _shared.start(dead, wait=True)
 
 
 class Local:

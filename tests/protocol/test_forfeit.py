@@ -9,7 +9,9 @@ SHORT_LEASE = "from lookahead.gateway.members import ownership; ownership.LEASE_
 
 async def test_it_hangs_up_on_what_it_can_ask_again_and_not_on_a_side_effect(start_rig, start_sim, replicas):
     sim = start_sim(hang_up="at-once")
-    rig = await start_rig(1, SHORT_LEASE, longest_call_seconds=2, quotas={"model": {"slots": 5, "cancellable": True}})
+    rig = await start_rig(
+        1, SHORT_LEASE, longest_call_seconds=2, quotas={"model": {"slots": 5, "cancellable": True}}, minds_silence=True
+    )
     attempt = await rig.begin("run")
     sim.script(["hold"] * 100)
     effect = attempt.notify(sim.url, quota="model")

@@ -65,7 +65,7 @@ async def test_runs_wait_in_the_queue_for_room(start_rig):
 @pytest.mark.parametrize("how", ["dead", "silent"])
 async def test_a_lost_runners_guesses_drop_and_its_run_goes_on_elsewhere(start_rig, start_sim, how):
     sim = start_sim(hang_up="at-once")
-    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}})
+    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}}, minds_silence=True)
     first = await rig.begin("run")
     first.send(Trail(0, (b"entry",)))
     first.send(Output(1, 0, b"one "))
@@ -170,7 +170,7 @@ async def test_a_runner_takes_back_an_intent_at_any_gateway(start_rig, start_sim
 
 
 async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_are_fenced(start_rig, start_sim):
-    sim, rig = start_sim(), await start_rig(2)
+    sim, rig = start_sim(), await start_rig(2, minds_silence=True)
     first = await held_effect(rig, sim)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     first.notify(sim.url, "effect.2.0")
@@ -190,7 +190,7 @@ async def test_a_paused_gateways_side_effect_is_waited_for_and_its_late_writes_a
 
 
 async def test_a_parked_run_goes_on_when_its_outcome_turns_up(start_rig, start_sim):
-    sim, rig = start_sim(), await start_rig(2, patch=IMPATIENT)
+    sim, rig = start_sim(), await start_rig(2, patch=IMPATIENT, minds_silence=True)
     await held_effect(rig, sim)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
     assert type(await (await rig.next_attempt()).notify(sim.url)) is Park
@@ -300,7 +300,7 @@ async def test_calls_larger_than_a_share_of_tokens_do_not_pass_the_limit_togethe
 
 
 async def test_a_store_stall_ends_no_run_and_stops_no_call(start_rig, start_sim, replicas):
-    sim, rig = start_sim(), await start_rig(2, quotas={"model": {"slots": 10}})
+    sim, rig = start_sim(), await start_rig(2, quotas={"model": {"slots": 10}}, minds_silence=True)
     attempts = [await rig.begin(at, at) for at in rig.names]
     await asyncio.gather(*(attempt.ask(sim.url, "before") for attempt in attempts))
     await asyncio.to_thread(replicas.stop, "standby")
@@ -352,7 +352,7 @@ peers.Peers.beat, host.Host.reconcile = unless_cut_off(peers.Peers.beat), unless
 
 
 async def test_a_runner_sends_no_request_for_a_script_whose_run_has_left_its_cut_off_gateway(start_rig):
-    rig = await start_rig(2, patch=CUT_OFF)
+    rig = await start_rig(2, patch=CUT_OFF, minds_silence=True)
     attempt = await rig.begin("run")
     with socket.create_server(("127.0.0.1", 0), backlog=0) as server, socket.create_connection(server.getsockname()):
         attempt.ask("http://{}:{}".format(*server.getsockname()), "key")  # The backlog is full, so it has to wait.
@@ -370,7 +370,7 @@ async def test_a_runner_sends_no_request_for_a_script_whose_run_has_left_its_cut
 async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_run_that_has_moved(
     start_rig, start_sim
 ):
-    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF)
+    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF, minds_silence=True)
     attempt = await rig.begin("run")
     attempt.runner.channels["gateway2"].abort()
     await rig.add_runner(gateways=["gateway2"])
@@ -381,7 +381,7 @@ async def test_a_gateway_that_is_cut_off_with_its_runner_sends_no_request_for_a_
 
 
 async def test_a_gateway_that_hears_of_a_takeover_gives_no_slot_until_it_has_let_go(start_rig, start_sim):
-    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF)
+    sim, rig = start_sim(), await start_rig(2, patch=CUT_OFF, minds_silence=True)
     attempt = await rig.begin("run")
     attempt.runner.channels["gateway2"].abort()
     await rig.add_runner(gateways=["gateway2"])

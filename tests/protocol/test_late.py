@@ -257,7 +257,7 @@ def ask(attempt, server, **timeouts):
 
 
 async def test_a_paused_gateway_reads_the_answer_before_it_declares_a_timeout(start_rig, server):
-    rig = await start_rig()
+    rig = await start_rig(minds_silence=True)
     answer = ask(await rig.begin("run"), server, read_timeout=8)
     await until(lambda: server.peers)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
@@ -268,7 +268,7 @@ async def test_a_paused_gateway_reads_the_answer_before_it_declares_a_timeout(st
 
 
 async def test_a_deposed_gateways_broken_connection_is_no_outcome(start_rig, server):
-    rig = await start_rig(2)
+    rig = await start_rig(2, minds_silence=True)
     ask(await rig.begin("run"), server)
     await until(lambda: server.peers)
     rig.processes["gateway1"].send_signal(signal.SIGSTOP)
@@ -280,7 +280,7 @@ async def test_a_deposed_gateways_broken_connection_is_no_outcome(start_rig, ser
 
 
 async def test_an_idempotent_request_is_not_repeated_while_its_sender_is_only_silent(start_rig, server):
-    rig = await start_rig(2, patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0")
+    rig = await start_rig(2, patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0", minds_silence=True)
     server.need = server.need._replace(may_repeat=True)
     ask(await rig.begin("run"), server)
     await until(lambda: server.peers)
@@ -289,7 +289,7 @@ async def test_an_idempotent_request_is_not_repeated_while_its_sender_is_only_si
 
 
 async def test_a_step_whose_earlier_script_stays_silent_parks_and_can_be_settled_by_force(start_rig):
-    rig = await start_rig(patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0")
+    rig = await start_rig(patch="outcomes.PATIENCE_SECONDS = salvage.PATIENCE_SECONDS = 0", minds_silence=True)
     first = await rig.begin("run")
     first.send(Trail(0, (b"entry",)))
     await rig.add_runner()
