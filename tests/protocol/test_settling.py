@@ -1,5 +1,6 @@
 """A settlement rests on what the operator saw before sending it, so it may not outwait a runner that then acts."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -8,7 +9,7 @@ from support.virtual import run_virtually
 
 from lookahead.core import relaying
 from lookahead.core.api import Conflict
-from lookahead.core.messages import Park, Part
+from lookahead.core.messages import Failure, Park, Part
 from lookahead.core.parking import LOST_RECORD, UNKNOWN_OUTCOME
 from lookahead.core.relaying import Carrier, Collected
 from lookahead.gateway.runs.outcomes import Outcomes
@@ -99,15 +100,18 @@ async def test_it_is_accepted_if_that_script_had_ended_before_the_park_or_with_f
     assert await parked_at_100(gone_at=[first_gone_at, 100.1])(force) is None
 
 
-def parked_at_a_relay(*states, outcome=False):
-    """Returns `Outcomes` and a run whose relay is in each of these states in turn, and then stays in the last."""
+def parked_at_a_relay(*states, outcome=None, boot="boot"):
+    """Returns `Outcomes` and a run whose relay is in each of these states in turn, and then stays in the last.
+
+    `boot` is that of the relay's life which the gateway hears.
+    """
     key, states = "effect.1.0", list(states)
     rows = [Row(Kind.INTENT, key, 1, b""), carrier_row(key, 1, 0, Carrier("relay1", "boot", (), "", "link", 1))]
 
     async def collect(*_):
         state = states.pop(0) if len(states) > 1 else states[0]
         if outcome and state == relaying.LOST:  # It has forgotten the call, since that is saved.
-            rows.append(part_row(Part(key, 0, b"paid", True), True))
+            rows.append(part_row(outcome._replace(key=key), True))
         return Collected(0, state)
 
     store = AsyncMock()
@@ -117,21 +121,52 @@ def parked_at_a_relay(*states, outcome=False):
     store.write.side_effect = lambda batches: rows.extend(row for batch in batches for row in batch.rows)
     store.unheard.return_value, store.open_intents.return_value = {}, [(key, 1)]
     queue = Mock(doubts=AsyncMock(return_value=[("run", 1, key, 1)]))
-    relays = Mock(collect=collect, silence_of=lambda carrier: 1000.0)
+    relay = SimpleNamespace(name="relay1", hello=SimpleNamespace(boot=boot))
+    relays = Mock(collect=collect, silence_of=lambda carrier: 1000.0, by_name={"relay1": relay})
+    relays.hears = lambda name: states[0] != relaying.SILENT
     run = SimpleNamespace(id="run", epoch=1, ending=Ending(75, Park(UNKNOWN_OUTCOME, "", key), {}), ended=100.0)
-    return Outcomes(store, queue, None, Mock(runners=[]), relays, None, None), run
+    return Outcomes(store, queue, saver_to(rows), Mock(runners=[]), relays, None, None), run
+
+
+def saver_to(rows):
+    def draft(run, epoch):
+        asyncio.get_running_loop().call_soon(lambda: waiters[0](True))
+        return SimpleNamespace(rows=rows, size=0, waiters=(waiters := []))
+
+    return SimpleNamespace(draft=draft)
 
 
 @pytest.mark.parametrize("silent_looks", [0, 3])
 def test_it_is_refused_if_a_relay_has_woken_and_made_the_call(silent_looks):
-    outcomes, run = parked_at_a_relay(*[relaying.SILENT] * silent_looks, relaying.LOST, outcome=True)
+    outcomes, run = parked_at_a_relay(
+        *[relaying.SILENT] * silent_looks, relaying.LOST, outcome=Part("", 0, b"paid", True)
+    )
     with pytest.raises(Conflict, match="has turned up"):
         run_virtually(outcomes.fence(run, force=False))
 
 
-@pytest.mark.parametrize("state", [relaying.UNSENT, relaying.LOST])
-def test_it_is_accepted_if_the_relay_turns_out_to_have_no_outcome(state):
-    outcomes, run = parked_at_a_relay(relaying.SILENT, state)
+@pytest.mark.parametrize("outcome", [None, Part("", 0, b"", True, failure=Failure("disconnected", "reset"))])
+@pytest.mark.parametrize("wakes_during_the_wait", [False, True])
+def test_it_is_refused_once_if_a_relay_has_woken_and_its_call_has_failed(outcome, wakes_during_the_wait):
+    looks = 3 if wakes_during_the_wait else 13
+    outcomes, run = parked_at_a_relay(*[relaying.SILENT] * looks, relaying.LOST, outcome=outcome)
+    if not wakes_during_the_wait:
+        assert run_virtually(outcomes.wait("run", "effect.1.0", 1))
+    with pytest.raises(Conflict, match="relay1 has only just come back"):
+        run_virtually(outcomes.fence(run, force=False))
+    assert run_virtually(outcomes.fence(run, force=False)) is None
+
+
+@pytest.mark.parametrize(
+    ("states", "boot"),
+    [
+        pytest.param([relaying.SILENT, relaying.UNSENT], "boot", id="it has woken and never sent it"),
+        pytest.param([relaying.SILENT, relaying.LOST], "later", id="it has been restarted"),
+        pytest.param([relaying.WHOLE, relaying.LOST], "boot", id="it has been heard all along"),
+    ],
+)
+def test_it_is_accepted_if_the_relay_turns_out_to_have_no_outcome(states, boot):
+    outcomes, run = parked_at_a_relay(*states, boot=boot)
     assert run_virtually(outcomes.fence(run, force=False)) is None
 
 

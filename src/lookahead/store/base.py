@@ -27,6 +27,7 @@ class Kind(IntEnum):
     SETTLED = 11  # An operator has settled the run, so some of its output may be superseded. number: the epoch.
     # With a side effect's key: an operator has said that the relay which had it is gone too.
     WARNED = 12  # An operator was told that a script or a node had outlived this park. number: the epoch.
+    # With a side effect's key, and its sender's epoch: its relay was silent at the park, so such a warning is due.
     LEFT = 13  # One part of a stream that a gateway read to its end after it had lost the run, laid out like RESULT.
     CARRIER = 14  # The relay that has a try at a call. key: the call's. number: as in `record.carrier_row`.
 

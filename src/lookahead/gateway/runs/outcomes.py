@@ -32,6 +32,10 @@ _NEWS_SECONDS = 3.0  # For word to come that some node is still at work.
 _POLL_SECONDS = 0.25
 _UNPARK_SECONDS = 2.0
 _FENCE_SECONDS = 4.0  # For a runner that is well to end a parked run's script, and say so.
+_BACK = (
+    "{} has only just come back, and may have carried out that call since the run parked. "
+    "Find out again whether the call took effect, and settle then"
+)
 
 
 def _may_carry_out(run: Run, record: Record) -> set[int]:
@@ -46,12 +50,16 @@ def _may_carry_out(run: Run, record: Record) -> set[int]:
     return set() if park.key and may_be_early(park.key) else record.places.keys() - {max(record.places, default=0)}
 
 
+def _is_warned(run: Run, rows: Sequence[Row]) -> bool:
+    return any(row[:3] == (Kind.WARNED, "", run.epoch) for row in rows)
+
+
 def _outlived_park_unannounced(run: Run, record: Record, rows: Sequence[Row]) -> Place | None:
     """Where an earlier attempt's script ended after the run had parked, unless the operator has been warned.
 
     The operator may have looked for the call's effect just before that script made it.
     """
-    if run.ended is None or any(row.kind == Kind.WARNED and row.number == run.epoch for row in rows):
+    if run.ended is None or _is_warned(run, rows):
         return None
     late = {row.number for row in rows if row.kind == Kind.GONE and row.data and float(row.data) > run.ended}
     return next((place for born, place in record.places.items() if born in late and born < max(record.places)), None)
@@ -76,6 +84,7 @@ class Outcomes:
         spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
         self._store, self._queue, self._saver, self._fleet = store, queue, saver, fleet
+        self._relays = relays
         self.salvage = Salvage(store, relays, debts, self._save_rows, fleet.is_dead, spawn)
         self.actors = Actors(store, fleet, self.salvage.sender)
         self._saving: set[OutcomeKept] = set()
@@ -95,7 +104,9 @@ class Outcomes:
             if record.whole(key) or key not in record.intents:
                 return False
             if hopeless >= _NEWS_SECONDS:
-                return state in (relaying.SILENT, relaying.GIVEN_UP)
+                if is_silent := state in (relaying.SILENT, relaying.GIVEN_UP):
+                    await self._save_rows(run, epoch, [Row(Kind.WARNED, key, epoch, b"")])
+                return is_silent
             is_at_work = state in HOPEFUL or any(run in runner.finishing for runner in self._fleet.runners)
             hope = is_at_work or (waited < PATIENCE_SECONDS and self._runner_is_silent(place))
             hopeless = 0.0 if hope else hopeless + _POLL_SECONDS
@@ -140,6 +151,7 @@ class Outcomes:
         """
         key = run.ending.park.key if run.ending and run.ending.park else None
         away: dict[int, Place] = {}  # Its scripts that may be alive, on runners that have been silent during this wait.
+        was_sender_away = False  # Its relay could still send the call when the operator may have looked.
         for _ in range(round(_FENCE_SECONDS / _POLL_SECONDS)):
             rows = await self._store.rows(run.id, [Kind.PLACE, Kind.GONE, Kind.INTENT, Kind.UNSENT, Kind.WARNED])
             record = Record(rows)
@@ -151,19 +163,23 @@ class Outcomes:
             if key in record.intents and not (back or force):
                 back = _outlived_park_unannounced(run, record, rows)
             if back:
-                await self._refuse(
-                    run,
-                    f"{back.runner} has only just come back, and may have carried out that call since the run parked. "
-                    "Find out again whether the call took effect, and settle then",
-                )
+                await self._refuse(run, _BACK.format(back.runner))
             suspects = unheard & _may_carry_out(run, record)
             away |= {born: record.places[born] for born in suspects if record.places[born].boot not in heard}
             if key is not None and key in record.intents:
-                alive += filter(None, [await self.actors.sender(run.id, key, record.intents[key])])
+                born = record.intents[key]
+                was_silent_at_park = (Kind.WARNED, key, born) in (row[:3] for row in rows)
+                was_sender_away |= was_silent_at_park and not _is_warned(run, rows)
+                if sender := await self.actors.sender(run.id, key, born):
+                    alive.append(sender)
+                    was_sender_away |= was_silent_at_park or not self._relays.hears(sender)
             if force and alive:
                 await self.actors.give_up_senders(run.id)
             elif not (force or alive) and await self._has_turned_up(run):
                 raise Conflict(f"run {run.id} was not settled: that call's outcome has turned up, and the run goes on")
+            elif not (force or alive) and was_sender_away and key in record.intents:
+                if relay := await self.salvage.live_sender(run.id, key, record.intents[key]):
+                    await self._refuse(run, _BACK.format(relay))
             if force or not alive:
                 await self._store.write(
                     [Batch(run.id, -run.epoch, [Row(Kind.GONE, "", born, b"") for born in unheard])]

@@ -108,6 +108,13 @@ class Salvage:
             return None
         return carrier.relay if carrier and state not in (relaying.LOST, relaying.UNSENT) else None
 
+    async def live_sender(self, run: str, key: str, born: int) -> str | None:
+        """Return the relay that had a side effect, if it is still alive and cannot say that it never sent it."""
+        carrier = await self._carrier(run, key, born)
+        if not (carrier and (relay := self._relays.by_name.get(carrier.relay)) and relay.hello.boot == carrier.boot):
+            return None
+        return None if (await self._collect(run, carrier, how=relaying.PEEK)).state == relaying.UNSENT else relay.name
+
     async def _collect(self, run: str, carrier: Carrier, first: int = 0, how: str = "") -> Collected:
         found = await self._relays.collect(run, carrier, first, how)
         is_hopeless = found.state == relaying.SILENT and self._relays.silence_of(carrier) > PATIENCE_SECONDS
