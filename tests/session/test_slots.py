@@ -375,3 +375,24 @@ def test_a_runner_may_not_ask_twice_for_one_slot_or_name_anothers_try(second):
             far.hear(second)
 
     play(scenario, Provider(), Limit(3))
+
+
+@pytest.mark.parametrize(("stalled", "held"), [("relay", 30), ("gateway", 30), ("server", 68)])
+def test_only_a_slow_server_makes_later_lost_calls_keep_their_slots_longer(stalled, held):
+    async def scenario(fleet):
+        script, [hub] = Relay(fleet).serve(fleet.script("run")), fleet.hubs
+        script.session.receive(Need("slow", CALL, script._request("slow")._replace(body=b'{"stream": true}')))
+        await asyncio.sleep(1)
+        [flight] = script.session.flights
+        flight.passage.was_away = lambda since: stalled == "relay"
+        hub.may_send = lambda: stalled != "gateway"
+        await asyncio.sleep(50)
+        hub.may_send, began = lambda: True, time.monotonic()
+        need(script, "lost")
+        await asyncio.sleep(1)
+        script.connection.cut(is_dead=True)
+        while busy(hub):
+            await asyncio.sleep(0.1)
+        return time.monotonic() - began
+
+    assert play(scenario, Provider(latency=(45, 45)), Limit(4)) == pytest.approx(held, abs=1)

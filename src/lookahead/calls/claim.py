@@ -392,6 +392,8 @@ class Claim:
                 place.host.took(self.ask.tool, self._stamp, self.began_early, not self.is_guess)
 
     def _release(self, end: End) -> None:
+        if self.stage is Stage.GRANTED and not self._providers.may_send():  # It may have ended during a long pause.
+            self._gate.quota.lose_sight(self)
         self._gate.quota.release(
             self, self._now(), hung_up=end.hung_up, tokens=end.tokens, output=end.output, rest=end.rest,
             unused=end.unused, rejected=end.rejected,

@@ -625,9 +625,12 @@ class Flight(Try):
 
     def _give_back(self, end: End) -> None:
         """The slot stays taken for as long as a relay may have the connection."""
-        if not (end.hung_up and self.started and self.passage and self.relay):
+        if not (self.started and self.passage and self.relay):
             return self.ticket.end(end)
-        self.ticket.tell(bookings.Abandon(self.ticket.number, is_unseen=True))
+        if end.hung_up or self.passage.was_away(self._clock.monotonic()):  # Its time is then not its server's.
+            self.ticket.tell(bookings.Abandon(self.ticket.number, is_unseen=True))
+        if not end.hung_up:
+            return self.ticket.end(end)
         unsure = end._replace(rest=max(end.rest, self._longest() - self._age))
         self.passage.when_over(lambda is_sure: self.ticket.end(end if is_sure else unsure))
 
