@@ -78,6 +78,15 @@ class LeaderKey:
             lease = await call_etcd(self._session, self._members, "lease/grant", TTL=TTL)
             await self._write_if("leader", revision, key=_key("leader"), value=encode(name), lease=lease["ID"])
 
+    async def keep_apart(self, zone: str) -> None:
+        """Move etcd's own leader out of the primary's zone, or a failover would have to wait for etcd's election."""
+        others = [member for member in self._members if member.zone != zone]
+        for member in (member for member in self._members if others and member.zone == zone):
+            status = await call_etcd(self._session, [member], "maintenance/status")
+            if status.get("leader") == status["header"]["member_id"]:
+                heir = (await call_etcd(self._session, others, "maintenance/status"))["header"]["member_id"]
+                await call_etcd(self._session, [member], "maintenance/transfer-leadership", targetID=heir)
+
     async def announce_database(self, system: int) -> None:
         """Patroni adopts a running replica only if etcd already names its database.
 

@@ -7,6 +7,7 @@ import contextlib
 import logging
 import signal
 import socket
+import time
 from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any, Generic, Protocol, TypeVar
@@ -22,6 +23,7 @@ from lookahead.core.waiting import wait_for
 
 TICK = 0.2
 CALM_TICK = 1.0
+_HURRIED_TICK, _HURRY_SECONDS = 0.04, 1.0  # Just after a peer has gone, when all runs may be waiting for the next step.
 SILENCE = 2.5
 """A node that has not answered for this many seconds counts as gone. A wrong guess costs a failover, never data."""
 
@@ -76,6 +78,7 @@ class Supervisor(ABC, Generic[_S]):
         self._heard: dict[str, _S | None] = {}
         self._stirred = asyncio.Event()  # Clear while all three nodes are well.
         self._stirred.set()
+        self._hurried_until = 0.0
 
     @abstractmethod
     async def status(self) -> _S: ...
@@ -161,12 +164,12 @@ class Supervisor(ABC, Generic[_S]):
 
     async def _answer_news(self, request: web.Request) -> web.Response:
         """Held back while all is well. The asker then polls seldom, yet sees at once if this process dies."""
-        await self._rest()
+        await self._rest(CALM_TICK - TICK)
         return answer(await self.status())
 
-    async def _rest(self) -> None:
+    async def _rest(self, seconds: float) -> None:
         with contextlib.suppress(TimeoutError):
-            await wait_for(self._stirred.wait(), CALM_TICK - TICK)
+            await wait_for(self._stirred.wait(), seconds)
 
     async def _keep_stepping(self) -> None:
         prepared = False
@@ -179,11 +182,13 @@ class Supervisor(ABC, Generic[_S]):
                 self.say(f"held up: {str(error) or 'no answer in time'}")
             if idle and sum(other.ready for other in self.others()) == len(self.peers):
                 self._stirred.clear()
-                await asyncio.sleep(TICK)
-                await self._rest()
+                await self._rest(CALM_TICK)
             else:
                 self._stirred.set()
-                await asyncio.sleep(TICK)
+                await self._tick()
+
+    async def _tick(self) -> None:
+        await asyncio.sleep(_HURRIED_TICK if time.monotonic() < self._hurried_until else TICK)
 
     def _prepare(self) -> bool:
         """On a full disk, the credentials of the last start do for now."""
@@ -197,10 +202,13 @@ class Supervisor(ABC, Generic[_S]):
 
     async def _listen_to(self, peer: Node) -> None:
         while True:
-            self._heard[peer.name] = status = await self.news_of(peer)
+            status = await self.news_of(peer)
+            if status is None and (before := self._heard.get(peer.name)) and before.ready:
+                self._hurried_until = time.monotonic() + _HURRY_SECONDS
+            self._heard[peer.name] = status
             if status is None or not status.ready:
                 self._stirred.set()
-            await asyncio.sleep(TICK)
+            await self._tick()
 
 
 def write_if_changed(path: Path, text: str) -> bool:

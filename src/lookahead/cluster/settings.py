@@ -76,6 +76,8 @@ def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, 
     parameters = postgres_parameters(config, credentials)
     certificates = {"certfile": str(credentials), "keyfile": str(credentials)}
     ask_to_promote = [sys.executable, "-I", "-S", str(Path(__file__).with_name("promote.py"))]
+    # Patroni stays with the first that answers, and takes up to 2.3 s to leave one that is lost with another zone.
+    members = sorted(config.of_role("etcd"), key=lambda member: (member.zone != node.zone, member.host != node.host))
     return {
         "scope": leader_key.SCOPE,
         "name": node.name,
@@ -90,7 +92,7 @@ def patroni_settings(config: Config, node: Node, pgdata: Path, authority: Path, 
         },
         "ctl": {"cacert": str(authority), **certificates},
         "etcd3": {
-            "hosts": [member.address("client") for member in config.of_role("etcd")],
+            "hosts": [member.address("client") for member in members],
             "use_proxies": True,  # The members are known, so do not discover them.
             "protocol": "https",
             "cacert": str(authority),

@@ -25,7 +25,6 @@ from lookahead.core.presence import Door
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_STEPS = 4  # Replicas that share a disk have all said that it is full by then.
 _STARTS = 3  # So many may fail by chance.
-_PRIMARY_LOOKS = 6  # TCP gets over a break of up to 1.4 s sooner than a failover would.
 _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
@@ -368,7 +367,7 @@ class StoreNode(Supervisor[Replica]):
             self._doubts_indexes &= me.primary or me.promoting
             self._inspect_if_due(me, others)
             if not _is_going(self._providing):
-                self._providing = asyncio.create_task(self._provide_for_faults())
+                self._providing = asyncio.create_task(self._provide_for_faults(me.primary))
             if me.primary:
                 self._promoting_until = 0.0
             if not others:
@@ -393,10 +392,12 @@ class StoreNode(Supervisor[Replica]):
             await self._postgres.announce_shortage(3 * _SLOT_SECONDS)
         await asyncio.sleep(_SLOT_SECONDS)
 
-    async def _provide_for_faults(self) -> None:
+    async def _provide_for_faults(self, is_primary: bool) -> None:
         await asyncio.to_thread(self._room.keep_reserve)
         with suppress(*UNREACHABLE):
             await self._vouch()
+            if is_primary and self.node.zone:
+                await self._key.keep_apart(self.node.zone)
         await asyncio.sleep(_SLOT_SECONDS)
 
     async def _vouch(self) -> None:
@@ -501,7 +502,7 @@ class StoreNode(Supervisor[Replica]):
 async def _until_absent(node: Node, process: Process | None) -> None:
     while not (door := await Door.find(node.host, node.ports["gate"], process)):
         await asyncio.sleep(SILENCE)
-    await door.until_absent(_PRIMARY_LOOKS)
+    await door.until_absent()
 
 
 def _is_going(task: asyncio.Task[None] | None) -> bool:

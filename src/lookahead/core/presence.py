@@ -101,9 +101,9 @@ class Door:
         while self._knocks:
             self._knocks.pop().close()
 
-    async def until_absent(self, looks: int = LOOKS) -> None:
+    async def until_absent(self) -> None:
         try:
-            while self._unanswered < looks:
+            while not self.is_absent:
                 await asyncio.sleep(LOOK_SECONDS)
                 self.knock()
         finally:
