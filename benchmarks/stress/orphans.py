@@ -1,44 +1,67 @@
 """2,000 scripts are lost at once, with their runners, while the quota is full.
 
-    python orphans.py [--cancellable] [--kill] [LOST] [OTHERS] [SLOTS]
+    python orphans.py [--cancellable] [--kill] [--relayed] [LOST] [OTHERS] [SLOTS]
 
 The runners are frozen for good, or killed. A slot is idle if a gateway counts it as taken and the model has no call in
 it. It exits with 0 if the quota is never passed, no other run's call is held up by over 2 s, and under a tenth of the
-quota is idle 10 s after the loss, or 5 s if it is cancellable.
+quota is idle 10 s after the loss, or 5 s if it is cancellable. At full size, the stand-ins need about 12 cores.
+With `--relayed`, the runners have `sends_calls = false`, so relays see the end of each call.
 """
 
 import argparse
+import itertools
 import os
 import signal
 
 import rig
 
+from lookahead.runner.outlets import Exits
+
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 for name, default in dict(lost=2000, others=1000, slots=5000).items():
     parser.add_argument(name, type=int, nargs="?", default=default)
-for name in "cancellable", "kill":
+for name in "cancellable", "kill", "relayed":
     parser.add_argument(f"--{name}", action="store_true")
 options = parser.parse_args()
+if options.relayed:
+    rig.Exits = lambda name, relays, upstream, _: Exits(name, relays, upstream, sends_calls=False)
 LOST, OTHERS, SLOTS = options.lost, options.others, options.slots
 shape = dict(follow=False, time_limit=None, rounds=40, fan=6, effects=False, **rig.LIGHT)
+
+
+def area(points):
+    return sum((end - start) * (first + last) / 2 for (start, first), (end, last) in itertools.pairwise(points))
+
+
 with rig.cluster({"model": SLOTS}, cancellable=options.cancellable) as cluster:
-    doomed = rig.Runners(cluster, "doomed", 200, "zone1", capacity=LOST // 200, label="marked")
-    cluster.await_links(200)
+    parts = range(-(-LOST // 250))  # A process carries about so many scripts.
+    doomed = [rig.Runners(cluster, f"doomed{n}", LOST // 10 // len(parts), "zone1", 10, "marked") for n in parts]
+    cluster.await_links(links := LOST // 10 // len(parts) * len(parts))
     cluster.start_clock()
     cluster.arrive([30 * number / LOST for number in range(LOST)], "d", **shape)
     cluster.watch(70, 5, lambda now: now["live"] >= LOST)
-    rig.Runners(cluster, "others", 250, "zone2")
-    cluster.await_links(450)
+    for n in (parts := range(-(-(LOST + OTHERS) // 250))):
+        rig.Runners(cluster, f"others{n}", 20, "zone2")
+    cluster.await_links(links + 20 * len(parts))
     cluster.arrive([15 * number / OTHERS for number in range(OTHERS)], "o", **shape)
     cluster.watch(cluster.samples[-1]["t"] + 40)
     before = cluster.sample()
-    os.kill(doomed.process.pid, signal.SIGKILL if options.kill else signal.SIGSTOP)
-    print("lost", int(doomed.counts.live), "scripts with", int(cluster.model.state.marked), "calls in flight")
-    at, doomed.counts.live = before["t"], 0
-    cluster.watch(at + 75, 3)
+    scripts, at, orphans = sum(group.counts.live for group in doomed), before["t"], [(0.0, cluster.model.state.marked)]
+    for group in doomed:
+        os.kill(group.process.pid, signal.SIGKILL if options.kill else signal.SIGSTOP)
+        group.counts.live = 0
+    print(f"lost {scripts:.0f} scripts with {orphans[0][1]:.0f} calls in flight")
+
+    def note_orphans(now):
+        orphans.append((now["t"] - at, cluster.model.state.marked))
+
+    cluster.watch(at + 9, 1, note_orphans)
+    cluster.watch(at + 75, 3, note_orphans)
     after = [now for now in cluster.samples if now["t"] > at]
     idle = [(now["t"] - at, now["busy"] - now["flying"]) for now in after]
     print("idle slots:", " ".join(f"{t:.0f}s:{count}" for t, count in idle))
+    print("orphans at the model:", " ".join(f"{t:.0f}s:{count:.0f}" for t, count in orphans))
+    print(f"they took {area(orphans):.0f} slot-seconds, and {area(idle):.0f} more stood idle")
     calm, hit, moved = (
         [*cluster.delays(at + a, at + b, prefix).values()]
         for a, b, prefix in ((-25, -10, "o"), (0, 45, "o"), (-30, 0, "d"))

@@ -3,6 +3,7 @@
     python zone_loss.py [--rate RUNS_A_SECOND] [--gateways 6] [--runners 300] [--slots 3000]
 
 A run's loss is the most that one of its calls took beyond its own time, so a call that is made again counts.
+It also prints how much of that came after the loss. The rest is the age of a call that died with its sender.
 It exits with 0 if 99% of the zone's runs lose under 10 s, and 99% of the others under 2 s.
 """
 
@@ -30,6 +31,7 @@ with rig.cluster({"model": options.slots}, options.gateways, 3) as cluster:
     cluster.watch(options.end)
     on_its_runners = {line.partition(" ")[0] for line in (cluster.folder / f"steps-{zone}").read_text().splitlines()}
     delays, losses = cluster.delays(at - 20, at + 10), {"its gateways": [], "its runners": [], "neither": []}
+    standstills = {kind: [] for kind in losses}
     for run, steps in cluster.steps().items():
         if run in owners and len(steps) > 1 and steps[1][0] < cluster.began + at:
             is_hosted = owners[run].partition("/")[0] in cluster.lost
@@ -37,8 +39,12 @@ with rig.cluster({"model": options.slots}, options.gateways, 3) as cluster:
             last = max(got for got, _ in steps.values()) - cluster.began
             is_stuck = last < at + 10 and len(steps) < 29  # With its submit, a run has 29 steps.
             losses[kind].append(options.end - last if is_stuck else delays[run])
+            calls = ((steps[step - 1][0], *steps[step]) for step in steps if step > 1 and step - 1 in steps)
+            waits = (got - took - max(asked, cluster.began + at) for asked, got, took in calls)
+            standstills[kind].append(options.end - at if is_stuck else max([0.0, *waits]))
     calm, stopped = [*cluster.delays(at - 40, at - 30).values()], cluster.samples[-1]["stopped"]
-    for kind, seconds in {"before the loss": calm, **losses}.items():
+    standstills = {f"{kind}, after the loss": seconds for kind, seconds in standstills.items()}
+    for kind, seconds in {"before the loss": calm, **losses, **standstills}.items():
         print(f"{kind}: {len(seconds)} runs;", *(f"{it:.0%} {rig.cut(seconds, it):.1f} s" for it in (0.5, 0.9, 0.99)))
 hit, others = rig.cut(losses["its gateways"] + losses["its runners"], 0.99), rig.cut(losses["neither"], 0.99)
 rig.finish(
