@@ -270,7 +270,7 @@ class Stay:
         return self._steps.may_restart and self._pulled_at is None
 
     def may_ask_again(self) -> bool:
-        """Tell whether a resume would simply ask again for all that the script waits for, having acted on none of it."""
+        """Tell whether a resume would simply ask again for the script's open calls, as it has acted on none."""
         flights = self._needed_flights()
         is_unused = all(it.by_node and not (it.effect or (it.owner and it.owner.machine.has_written)) for it in flights)
         return is_unused and self._is_replayable and self._may_restart

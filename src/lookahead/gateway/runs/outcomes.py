@@ -178,7 +178,8 @@ class Outcomes:
             elif not (force or alive) and await self._has_turned_up(run):
                 raise Conflict(f"run {run.id} was not settled: that call's outcome has turned up, and the run goes on")
             elif not (force or alive) and was_sender_away and key in record.intents:
-                if relay := await self.salvage.live_sender(run.id, key, record.intents[key]):
+                relay = await self.salvage.live_sender(run.id, key, record.intents[key])
+                if relay:
                     await self._refuse(run, _BACK.format(relay))
             if force or not alive:
                 await self._store.write(
