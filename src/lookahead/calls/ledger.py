@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, NamedTuple
@@ -31,21 +32,25 @@ class Ledger:
     def __init__(self) -> None:
         self._used: Counter[Entry] = Counter()  # With the calls that wait.
         self._peaks: Counter[Entry] = Counter()
-        self._bounds: Counter[Entry] = Counter()  # The store has at least these.
+        self._bounds: dict[Entry, int] = {}  # The store has at least these.
         self._scripts: Counter[str] = Counter()  # By place. Each has room for one call, so that it seldom waits.
+        self._busier: set[Entry] = set()  # Those whose bounds may have to rise,
+        self._joined: set[str] = set()  # and the places where all may.
         self._waiting: dict[Hashable, Callable[[], None]] = {}
         self._stirred = asyncio.Event()
 
     def count_script(self, place: str, change: int) -> None:
         self._scripts[place] += change
         if change > 0:
+            self._joined.add(place)
             self._stirred.set()
 
     def take(self, call: Hashable, entry: Entry, start: Callable[[], None]) -> None:
         """Count a call that has its slot, and `start` it as soon as the store's ledger covers it."""
         self._used[entry] += 1
         self._peaks[entry] = max(self._peaks[entry], self._used[entry])
-        if self._used[entry] <= self._bounds[entry]:
+        self._busier.add(entry)
+        if self._used[entry] <= self._bounds.get(entry, 0):
             start()
         else:
             self._waiting[call] = start
@@ -67,28 +72,32 @@ class Ledger:
         trim_at, written = 0.0, None
         while True:
             self._stirred.clear()
-            bounds, covered = self._wanted(quotas()), list(self._waiting)
+            busier, covered = self._busier.union(itertools.product(quotas(), self._joined)), list(self._waiting)
+            self._busier, self._joined = set(), set()
             if loop.time() < trim_at:
-                bounds |= self._bounds
+                wanted = self._wanted(busier)
+                bounds = self._bounds | {it: most for it, most in wanted.items() if most > self._bounds.get(it, 0)}
             else:
                 trim_at = loop.time() + _TRIM_SECONDS
+                bounds = self._wanted([*itertools.product(quotas(), self._scripts), *self._peaks])
                 self._used, self._peaks, self._scripts = +self._used, +self._used, +self._scripts
-            self._bounds &= bounds
+                self._bounds = {it: min(most, bounds[it]) for it, most in self._bounds.items() if it in bounds}
             if bounds == written or await write(bounds):
-                self._bounds, written = bounds.copy(), bounds
+                self._bounds = written = bounds
                 for call in covered:
                     if start := self._waiting.pop(call, None):
                         loop.call_soon(start)
             else:
+                self._busier |= busier
                 self._stirred.set()
             await asyncio.sleep(_GAP_SECONDS)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(trim_at):
                     await self._stirred.wait()
 
-    def _wanted(self, quotas: Iterable[str]) -> Counter[Entry]:
-        seats = Counter({(quota, place): count for quota in quotas for place, count in self._scripts.items()})
-        return seats | Counter({entry: peak + peak // 4 for entry, peak in self._peaks.items()})
+    def _wanted(self, entries: Iterable[Entry]) -> dict[Entry, int]:
+        bounds = ((entry, max(self._scripts[entry[1]], self._peaks[entry] * 5 // 4)) for entry in entries)
+        return {entry: most for entry, most in bounds if most > 0}
 
 
 class Account(NamedTuple):

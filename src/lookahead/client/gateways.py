@@ -10,10 +10,9 @@ from collections.abc import Callable, Iterator
 from typing import Any, BinaryIO
 
 from lookahead.core import wire
-from lookahead.core.api import ERRORS, NO_STORE, PREFIX, PULSE_SECONDS, Answer, Fault, Refused, TooOften, Unreachable
+from lookahead.core.api import ERRORS, NO_STORE, PREFIX, SILENCE_SECONDS, Answer, Fault, Refused, TooOften, Unreachable
 from lookahead.core.config import Config, Node
 
-SILENCE_SECONDS = 5 * PULSE_SECONDS
 DOWN_SECONDS = 10.0  # How long to keep trying a cluster that has not answered at all.
 OUTAGE_SECONDS = 600.0  # And one that has: long enough for all its machines to restart.
 _SHUNNED_SECONDS = 60.0

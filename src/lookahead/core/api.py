@@ -19,7 +19,7 @@ from lookahead.core.errors import UsageError
 from lookahead.core.wire import PROTOCOL, record
 
 PREFIX = f"/api/v{PROTOCOL}/"
-PULSE_SECONDS = 1.0
+PULSE_SECONDS, SILENCE_SECONDS = 2.0, 5.0  # After such a silence, a client turns to another gateway.
 NO_STORE = "it cannot reach the store, which has the tokens"  # With the status 503.
 
 

@@ -8,13 +8,14 @@ msgspec does not serve here, since it does not look into a record of the right c
 from __future__ import annotations
 
 import typing
-from collections.abc import Callable
-from functools import cache, partial
-from operator import call
+from collections.abc import Callable, Sequence
+from functools import cache
+from itertools import repeat
 from types import UnionType
 from typing import Any
 
 _Check = Callable[[Any], bool]
+_STAND_INS = {Any: (object,), float: (float, int), bool: (int,)}
 
 
 def is_well_formed(message: Any) -> bool:
@@ -22,23 +23,46 @@ def is_well_formed(message: Any) -> bool:
     return _check_for(kind)(message)
 
 
+def _classes_of(hint: Any) -> tuple[type, ...]:
+    """Return the classes that a value may have, or none if it has to be looked into."""
+    if typing.get_origin(hint) in (UnionType, typing.Union):
+        each = [*map(_classes_of, typing.get_args(hint))]
+        return sum(each, ()) if all(each) else ()
+    return () if typing.get_origin(hint) or hasattr(hint, "_fields") else _STAND_INS.get(hint, (hint,))
+
+
 @cache
 def _check_for(hint: Any) -> _Check:
     origin, arguments = typing.get_origin(hint), typing.get_args(hint)
-    inner = [_check_for(argument) for argument in arguments if argument is not ...]
-    if hint is Any:
-        return lambda value: True
+    if classes := _classes_of(hint):
+        return lambda value: isinstance(value, classes)
     if origin in (UnionType, typing.Union):
-        return lambda value: any(check(value) for check in inner)
+        first, rest = _check_for(arguments[0]), _check_for(typing.Union[arguments[1:]])  # noqa: UP007
+        return lambda value: first(value) or rest(value)
     if origin is dict:
-        return lambda value: type(value) is dict and all(map(inner[0], value)) and all(map(inner[1], value.values()))
+        keys, values = map(_check_for, arguments)
+        return lambda value: type(value) is dict and all(map(keys, value)) and all(map(values, value.values()))
     if origin is tuple and ... in arguments:
-        return lambda value: type(value) is tuple and all(map(inner[0], value))
+        if classes := _classes_of(arguments[0]):
+            return lambda value: type(value) is tuple and all(map(isinstance, value, repeat(classes)))
+        item = _check_for(arguments[0])
+        return lambda value: type(value) is tuple and all(map(item, value))
     if origin is tuple:
-        return lambda value: type(value) is tuple and len(value) == len(inner) and all(map(call, inner, value))
-    if hasattr(hint, "_fields"):
-        inner = [*map(_check_for, typing.get_type_hints(hint, localns={"Any": Any}).values())]
-        return lambda value: type(value) is hint and all(map(call, inner, value))
-    if hint is float:
-        return lambda value: isinstance(value, (float, int))
-    return partial(type.__instancecheck__, int if hint is bool else hint)
+        return _check_for_fields(tuple, arguments)
+    return _check_for_fields(hint, [*typing.get_type_hints(hint, localns={"Any": Any}).values()])
+
+
+def _check_for_fields(kind: Any, hints: Sequence[Any]) -> _Check:
+    """A gateway checks every message, so plain fields cost no call of a Python function."""
+    classes = [_classes_of(hint) or object for hint in hints]
+    deep = [(place, _check_for(hint)) for place, hint in enumerate(hints) if not _classes_of(hint)]
+
+    def check(value: Any) -> bool:
+        if type(value) is not kind or len(value) != len(classes) or not all(map(isinstance, value, classes)):
+            return False
+        for place, check_field in deep:  # noqa: SIM110
+            if not check_field(value[place]):
+                return False
+        return True
+
+    return check

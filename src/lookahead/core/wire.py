@@ -26,6 +26,7 @@ PROTOCOL = 6
 
 _TAG = b""
 _RECORDS: dict[str, Any] = {}
+_NAMES: dict[type, str] = {}
 _PLAIN: dict[type, Any] = {float: float.__float__, int: int.__int__, str: str.__str__, bytes: bytes.__bytes__}
 MAX_MESSAGE = 128 << 20
 
@@ -41,6 +42,7 @@ def record(cls: _R) -> _R:
     """Let instances of a NamedTuple class be packed."""
     if _RECORDS.setdefault(cls.__name__, cls) is not cls:
         raise TypeError(f"two records are named {cls.__name__}")
+    _NAMES[cls] = cls.__name__
     return cls
 
 
@@ -52,8 +54,8 @@ def fit(kind: type[_T], fields: Sequence[Any]) -> _T:
 def _flatten(value: Any) -> object:
     if type(value) is tuple:
         return list(value)
-    if _RECORDS.get(type(value).__name__) is type(value):
-        return {_TAG: [type(value).__name__, *value]}
+    if name := _NAMES.get(type(value)):
+        return {_TAG: [name, *value]}
     for kind, plain in _PLAIN.items():  # Such as a timeout from numpy, or an `HTTPMethod`.
         if type(value) is not kind and issubclass(type(value), kind):
             return plain(value)
@@ -67,7 +69,9 @@ def _revive(mapping: dict[Any, Any]) -> object:
     kind = _RECORDS.get(fields[0])
     if kind is None:
         return Unknown(fields[0])
-    return kind(*fields[1 : len(kind._fields) + 1])  # `fit`, written out since it is on the path of every message.
+    if len(fields) == len(kind._fields) + 1:  # This is on the path of every message, and saves two calls.
+        return tuple.__new__(kind, fields[1:])
+    return fit(kind, fields[1:])
 
 
 _READING = {"object_hook": _revive, "use_list": False, "strict_map_key": False, "unicode_errors": "surrogatepass"}

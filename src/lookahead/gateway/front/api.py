@@ -50,7 +50,7 @@ MOST_LISTED = 10_000
 _LARGEST_JOB = job.MAX_STDIN + 5 * job.MAX_ARGUMENTS
 _LARGEST_BODY = {"upload": bundle.MAX_BUNDLE, "submit": _LARGEST_JOB, "open_batch": _LARGEST_JOB}
 _LARGEST_OTHER_BODY = 8 * MIB
-_SIGN_IN_SECONDS = 3 * PULSE_SECONDS  # Less than a client waits in silence.
+_SIGN_IN_SECONDS = 3.0  # Less than a client waits in silence.
 
 Values = AsyncGenerator[Any, None]
 

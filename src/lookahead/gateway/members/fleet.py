@@ -8,6 +8,7 @@ import math
 import random
 import time
 import weakref
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
@@ -202,6 +203,7 @@ class Fleet:
         self._channels: set[Channel] = set()
         self._verdicts = Verdicts()
         self.runners: list[Runner] = []
+        self._zones: Counter[str] = Counter()  # Of those.
         self._of_teams: set[Runner] = set()  # Those that have joined for one team.
         self.admit: Callable[[Runner], bool] = lambda runner: True  # Asked of each runner that calls.
         self.others: dict[type, Callable[[Channel, Any], None]] = {}  # Take other callers, by their first message.
@@ -283,9 +285,11 @@ class Fleet:
         running_on.note_warm(program)
         if job.team:  # A team's code goes only where its runs do.
             return
-        warm = (runner for runner in self.runners if program in runner.warm and runner.zone != running_on.zone)
-        apart = (runner for runner in warm if runner.machine is not running_on.machine and runner.is_warm_for(program))
-        if any(runner.room and runner.takes("") for runner in apart):  # As a rule, this ends after a few runners.
+        warm = (runner for runner in self.runners if program in runner.warm and runner is not running_on)
+        warm = (runner for runner in warm if runner.zone != running_on.zone or len(self._zones) == 1)
+        warm = (runner for runner in warm if runner.machine is not running_on.machine or len(self._machines) == 1)
+        # As a rule, this ends after a few runners.
+        if any(runner.is_warm_for(program) and runner.room and runner.takes("") for runner in warm):
             return
         others = [runner for runner in self.runners if runner is not running_on and runner.room and runner.takes("")]
         others = [runner for runner in others if runner.zone != running_on.zone] or others
@@ -423,6 +427,7 @@ class Fleet:
         if hello.link:
             runner.courier = self._couriers.open(hello.link, channel.send)
         self.runners.append(runner)
+        self._zones[runner.zone] += 1
         if runner.identity.team:
             self._of_teams.add(runner)
         self._by_life[runner.name, runner.boot] = self._by_name[runner.name] = runner
@@ -477,6 +482,7 @@ class Fleet:
 
     def _part(self, runner: Runner) -> None:
         self.runners.remove(runner)
+        self._zones -= Counter([runner.zone])
         self._of_teams.discard(runner)
         if self._by_life.get((runner.name, runner.boot)) is runner:
             del self._by_life[runner.name, runner.boot]
