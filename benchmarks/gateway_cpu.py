@@ -1,6 +1,6 @@
 """What a script of the realistic profile costs a gateway, a relay and the store's primary, as in a large cluster.
 
-    python benchmarks/gateway_cpu.py FILE [--live 20] [--echoes 14] [--first-runs] [--printed] [--cancellable]
+    python benchmarks/gateway_cpu.py FILE [--live 30] [--echoes 12] [--first-runs] [--printed] [--cancellable]
 
 Real scripts need 5 s of CPU each, so few fit on one machine. If FILE does not exist, each workload is first run on a
 real cluster, which takes about 7 minutes, and what its agent says is kept there. Record again after a change to scripts
@@ -32,7 +32,6 @@ from lookahead.cluster import control
 from lookahead.core import machine
 from lookahead.core.config import Quota
 
-SLOTS_A_RUN = 6
 EARLIER_RUNS = 3
 OF_THE_STORE = "primary", "transactions", "log_bytes"
 NODES = {"gateway": "gateway", "relay": "relay", "primary": "primary", "runners": "runners, and their clients"}
@@ -66,7 +65,7 @@ async def measure(options, cluster, runs):
     try:
         async with asyncio.TaskGroup() as tasks:
             crowd = Crowd(cluster, options.gateways, tasks)
-            tasks.create_task(crowd.mirror(meter.conninfo, SLOTS_A_RUN * options.in_all))
+            tasks.create_task(crowd.mirror(meter.conninfo, options.share))
             await crowd.join(options.runners, with_room=2 * options.in_all)
             for _ in range(0 if options.first_runs else EARLIER_RUNS):
                 await asyncio.gather(*(crowd.run(run.program, player.ending_of(run.events)) for run in runs))
@@ -80,11 +79,12 @@ async def measure(options, cluster, runs):
             before = await totals(meter, crowd)
             crowd.waits.clear()
             while crowd.counts["calls"] == before["calls"]:
-                await asyncio.sleep(options.seconds)
+                await asyncio.sleep(options.seconds or sum(run.seconds for run in runs) / options.live)
             used = await totals(meter, crowd) - before
             used["wrong"] = crowd.counts["wrong"]
             for name in {*NODES, *OF_THE_STORE}:
                 used[f"idle_{name}"] = idle[name] / idle["seconds"] * used["seconds"]
+            crowd.is_over = True
             raise Measured
     except* Measured:
         await crowd.close()
@@ -145,17 +145,19 @@ def parse_options():
     group.add_argument("--copies", type=int, default=1, help="runs of each workload")
     group.add_argument("--scale", type=float, default=1.0, help="of all latencies")
     group = parser.add_argument_group("playing")
-    group.add_argument("--live", type=int, default=20, help="played runs at once")
-    group.add_argument("--echoes", type=int, default=14, help="of each")
+    group.add_argument("--live", type=int, default=30, help="played runs at once")
+    group.add_argument("--echoes", type=int, default=12, help="of each")
     group.add_argument("--runners", type=int, default=1000)
     group.add_argument("--gateways", type=int, default=24, help="of which one is real")
+    group.add_argument("--slots", type=float, default=6, help="of the model's quota, for each live run")
     group.add_argument("--warm-up", type=float, default=24, help="seconds")
-    group.add_argument("--seconds", type=float, default=35, help="that are timed")
+    group.add_argument("--seconds", type=float, help="that are timed; by default, enough to cover the recording once")
     group.add_argument("--first-runs", action="store_true", help="the gateway knows nothing of the programs")
     group.add_argument("--printed", action="store_true", help="as if the scripts printed their streams")
     group.add_argument("--cancellable", action="store_true", help="whether the model's quota is")
     options = parser.parse_args()
     options.in_all = options.live * (1 + options.echoes)
+    options.share = round(options.slots * options.in_all)
     return options
 
 
@@ -165,7 +167,7 @@ def main():
     if not options.file.exists():
         recording.record(options.file, options.workloads, options.copies, options.scale)
     scale, runs = recording.read(options.file)
-    quota = Quota(SLOTS_A_RUN * options.in_all * options.gateways, cancellable=options.cancellable)
+    quota = Quota(options.share * options.gateways, cancellable=options.cancellable)
     with rig.cluster_with_store(quota, runners=0) as cluster, rig.simulator(scale) as sim:
         control.start(cluster, rig.GATEWAY, rig.RELAY)
         runs = [as_played(run, sim, options.printed) for run in runs]

@@ -47,7 +47,7 @@ class Crowd:
         """`gateways` counts the real one too. `tasks` is the group in which all that this does is to run."""
         self.counts = Counter()
         self._cluster, self._gateways, self._tasks = cluster, gateways, tasks
-        self.waits = []
+        self.waits, self.is_over = [], False
         self._upstream, self._tls, self._homes = Upstream(may_muffle=False, may_bind=False), cluster.client_tls(), []
         self._numbers = itertools.count()
         self._parts = {}  # By run, until it is assigned: its events, or None for an echo, and its tape.
@@ -159,7 +159,7 @@ class _Runner:
 
     def _hear(self, link, message):
         self._crowd.count("down", message)
-        if self._links.receive(link, message):
+        if self._links.receive(link, message) or self._crowd.is_over:
             return
         if type(message) is RelayRoll:
             self._relays.hear(link, message)
