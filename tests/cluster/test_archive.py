@@ -1,5 +1,6 @@
 """A restore goes on to the end of the archive, and a run goes on by itself only if nothing can be missing."""
 
+import asyncio
 import os
 import shutil
 import signal
@@ -21,6 +22,8 @@ from lookahead import Client
 from lookahead.cluster import backup, control, layout, programs
 from lookahead.cluster.chains import About, Chain, Chains
 from lookahead.cluster.node import pid_of
+from lookahead.cluster.peers import ask, open_session
+from lookahead.cluster.rules import Replica, current_primary
 from lookahead.cluster.scratch import replayed
 from lookahead.core.config import Node, load
 from lookahead.core.errors import UsageError
@@ -357,7 +360,16 @@ def test_rows_that_a_zeroed_page_took_from_every_replica_come_back(scripts, tmp_
         assert client.logs("r")[0] == b"before one\nbefore two\n"  # This waits for the archive node's own repair.
         assert client.wait(client.resume("r").id).code == 0
         assert (tmp_path / "paid").read_text() == "one\ntwo\n"
+        wait_until(lambda: asyncio.run(has_lasting_primary(client.config)), 120, "the end of the failovers")
         cluster.command("backup", tmp_path / "store.backup")
+
+
+async def has_lasting_primary(config):
+    """One that has met the damage still gives way after the repair, once it can be spared. That would end a backup."""
+    async with open_session(config, config.nodes[0]) as session:
+        replicas = [await ask(session, node, "status", Replica) for node in config.of_role("store")]
+    leader = all(replicas) and current_primary(replicas)
+    return leader and leader.ready and not leader.damaged
 
 
 def test_a_cluster_starts_though_its_archive_cannot_write(tmp_path, monkeypatch):

@@ -93,8 +93,7 @@ class ArchiveNode(Supervisor[Health]):
             if self._primary.address is None:  # Another statement has just failed.
                 return False
             if self._primary.address != self._source:
-                await self._stop_programs()
-                self._source, self._failed_streams = self._primary.address, 0
+                await self._turn_to(self._primary.address)
             if self._copier is not None and not programs.is_running(self._copier):
                 await self._finish_copy()
             elif not programs.is_running(self._receiver):
@@ -114,6 +113,12 @@ class ArchiveNode(Supervisor[Health]):
         await self._stop_programs()
         await programs.kill(self._repairer)
         await self._primary.close()
+
+    async def _turn_to(self, primary: Server) -> None:
+        """Damage brings failovers. A repair that one has cut short is no reason to wait longer for the next."""
+        await self._stop_programs()
+        await programs.kill(self._repairer)
+        self._source, self._failed_streams, self._repair_at, self._repair_wait = primary, 0, 0.0, 0.0
 
     async def _stop_programs(self) -> None:
         await programs.kill(self._receiver)
