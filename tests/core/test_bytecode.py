@@ -76,6 +76,15 @@ def test_it_does_not_matter_what_was_imported_when_the_batch_was_made(package):
         package.check(333, first)
 
 
+def test_a_module_that_was_there_when_the_batch_was_made_is_imported_beside_it(package):
+    (package.home / "early.py").write_text("VALUE = 4444\n")
+    (package.home / "outer/inner.py").write_text("from lookahead.early import VALUE\n")
+    package.check(4444, "import lookahead.early")
+    made = package.batch.read_bytes()
+    package.check(4444)
+    assert package.batch.read_bytes() == made
+
+
 def test_a_copy_of_the_package_runs_its_own_files(package, tmp_path):
     package.home = shutil.copytree(package.home, tmp_path / "second/lookahead")
     package.check(1)

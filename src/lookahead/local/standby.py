@@ -13,6 +13,7 @@ from lookahead.core.messages import Exit, Made
 from lookahead.core.settings import Settings, run_folder
 from lookahead.local import aftermath
 from lookahead.local.crowd import BACKLOG, PAUSE, Crowd, is_urgent
+from lookahead.process.bytecode import import_together
 
 Args = tuple[str, ...]
 
@@ -66,6 +67,7 @@ def _stand_by(fd: int, settings: Settings, script: str, args: Args, terminal: in
             __import__(name)
         else:
             break
+    import_together("sidecar", "lookahead.local.sidecar")
     from lookahead.local import sidecar
 
     if batch:

@@ -110,29 +110,32 @@ def keep_for_this_package() -> None:
     sys.meta_path.insert(0, _Finder)
 
 
-def import_together(batch: str, *names: str) -> None:
-    """Import these modules. Their code, with that of all they import from this package, is kept in one file.
+def import_together(batch: str, *names: str, within: str = "lookahead.") -> None:
+    """Import these modules. Their code, with that of all they import from `within`, is kept in one file.
 
     One file is read at once, and holds each name once. Its modules run in the order in which they first finished,
-    so every one finds its imports done. Nothing is lost where the file cannot be written but that time.
+    so every one finds its imports done. One that was loaded before the file was made needs none of them, and is
+    imported in the usual way if it is missing. Nothing is lost where the file cannot be written but that time.
     """
     global _loaded
+    if all(name in sys.modules for name in names):
+        return
     path = f"{_PACKAGE}/__pycache__/{batch}.{_TAG}.batch"
     if _IS_USUAL and (modules := _read_batch(path)):
         _run(modules)
     elif _IS_USUAL and os.access(_PACKAGE, os.W_OK):
-        _loaded, given = [], [name for name in sys.modules if name.startswith("lookahead.") and "__main__" not in name]
+        _loaded = []
     try:
         for name in names:
             __import__(name)
-        if _loaded:
-            _write_batch(path, given, _loaded)
+        if kept := [loaded for loaded in _loaded or () if loaded[0].startswith(within)]:
+            _write_batch(path, kept)
     finally:
         _loaded = None
 
 
 def _read_batch(path: str) -> list[Loaded]:
-    """Empty unless it is whole and up to date, and whatever had been imported when it was made has been again."""
+    """Empty unless it is whole and up to date, and the packages that hold its modules are in it or imported."""
     data = _read(path)
     if not data.startswith(_BY_TIME):
         return []
@@ -146,9 +149,11 @@ def _read_batch(path: str) -> list[Loaded]:
     return [loaded for loaded in modules if loaded[0] not in sys.modules]
 
 
-def _write_batch(path: str, given: list[str], modules: list[Loaded]) -> None:
+def _write_batch(path: str, modules: list[Loaded]) -> None:
     from _frozen_importlib_external import _write_atomic  # type: ignore[attr-defined]
 
+    names = {name for name, *_ in modules}
+    given = sorted({name.rpartition(".")[0] for name in names} - names)
     try:
         _write_atomic(path, _BY_TIME + marshal.dumps((_PACKAGE, given, modules)))
     except OSError:

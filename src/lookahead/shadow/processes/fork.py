@@ -20,6 +20,7 @@ from lookahead.core.identity import Ledger
 from lookahead.core.messages import Snapshot
 from lookahead.core.tuples import NamedTuple
 from lookahead.process import forks
+from lookahead.process.bytecode import import_together
 from lookahead.shadow.processes import forking
 
 TYPE_CHECKING = False
@@ -182,7 +183,9 @@ def _import_server(name: str) -> Any:
     folder = sys.path.pop(0)  # The script's own files may have the names of standard modules.
     for lock in (locks := forking.unfinished_imports()):
         lock.acquire = refuse
-    __import__(name)
+    # The runtime's hooks on standard modules import some of its own meanwhile, which must keep their order.
+    import_together(name.split(".")[2], name, within="lookahead.shadow.")
+    __import__(name)  # It may have been there, and half imported.
     for lock in locks:
         del lock.acquire
     sys.path.insert(0, folder)
