@@ -25,7 +25,8 @@ if TYPE_CHECKING:
 _QUICK_FOR_EACH_CALL = 4
 _LISTENER = 3
 _SERVE = (
-    "import sys; sys.path += sys.argv[2:]; from lookahead.shadow.errands import command_desk; "
+    "import sys; sys.path += sys.argv[2:]; from lookahead.process import bytecode; bytecode.keep_for_this_package(); "
+    "from lookahead.shadow.errands import command_desk; "
     f"command_desk.serve({_LISTENER}, int(sys.argv[1]))"
 )
 
