@@ -77,6 +77,27 @@ def test_rows_that_nobody_waits_for_share_one_write_unless_somebody_begins_to(hu
 
 
 @pytest.mark.quick
+@pytest.mark.parametrize(("gateways", "runs", "most"), [(1, 50, 200), (30, 50, 50), (30, 1, 250)])
+def test_many_gateways_space_their_writes_more_widely_but_not_a_lone_runs(gateways, runs, most):
+    writes = []
+
+    class Store:
+        async def write(self, batches):
+            writes.append(batches)
+            return ()
+
+    async def main():
+        group = saver.Saver(Store(), Counter(), lanes=3)
+        group.gateways = gateways
+        for turn in range(2500):
+            group.draft(f"run{turn % runs}", 1)
+            await asyncio.sleep(0.004)
+
+    run_virtually(main())
+    assert len(writes) / 10 == pytest.approx(most, rel=0.05)
+
+
+@pytest.mark.quick
 def test_a_slow_store_makes_rows_old_and_a_locked_run_does_not():
     class Store:
         async def write(self, batches):

@@ -1,7 +1,8 @@
 """Group commit: the writes of many runs share a transaction, and each run's are saved in order.
 
 A transaction costs the gateway and the store more than tens of rows do. So a busy gateway spaces its writes, and
-rows that nobody waits for gather first. A lone run's write starts at once.
+rows that nobody waits for gather first. The more gateways share the store, the wider the spacing. A lone run's write
+starts at once.
 
 The store waits for no run that another transaction has locked. That run's rows join a later write, and the rest go on.
 """
@@ -20,8 +21,9 @@ from lookahead.store.base import LOCKED_SECONDS, Batch, Ending, Postponed, Row, 
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
-_GAP_SECONDS = 0.005  # Between the starts of a busy gateway's writes,
+_GAP_SECONDS = 0.005  # At least so long between the starts of a busy gateway's writes,
 _BURST_SECONDS = 0.1  # once it has used up those that it did not make in this long.
+_WRITES_A_SECOND = 1500  # Of all gateways together. They take about 1.5 cores of the primary.
 HOLD_SECONDS = 0.1  # The longest that rows gather if nobody waits for them.
 _WRITE_BYTES = 1 << 20  # No run joins a write that it would take past this.
 _MOST_BYTES = 16 << 20  # One run's rows go together up to this, and beyond it in several writes, in order.
@@ -56,7 +58,9 @@ class Saver:
         self._next_write: asyncio.Handle | None = None
         self._next_release: asyncio.Handle | None = None
         self._gap_ends = 0.0
-        self._shared = self._closed = False  # Whether the last write had several runs.
+        self._shared = self._closed = False  # Whether the last two writes had several runs between them.
+        self._last_runs: set[str] = set()
+        self.gateways = 1  # That share the store.
         self.trouble: tuple[float, Exception] | None = None  # Since when the store has been failing, and how.
         self.on_unsavable: Callable[[str, int, str], Awaitable[None]] | None = (
             None  # Its attempt then counts as fenced.
@@ -135,8 +139,9 @@ class Saver:
         if drafts := self._take():
             runs = {run for run, _ in drafts}
             self._busy |= runs
-            self._shared, now = len(runs) > 1, asyncio.get_running_loop().time()
-            self._gap_ends = min(max(self._gap_ends, now - _BURST_SECONDS), now) + _GAP_SECONDS
+            self._shared, self._last_runs = len(runs | self._last_runs) > 1, runs
+            now, gap = asyncio.get_running_loop().time(), max(_GAP_SECONDS, self.gateways / _WRITES_A_SECOND)
+            self._gap_ends = min(max(self._gap_ends, now - _BURST_SECONDS), now) + gap
             task = asyncio.create_task(self._write(drafts))
             self._writes[task] = min(
                 (it.since for (run, _), it in drafts.items() if run not in self._locked), default=now

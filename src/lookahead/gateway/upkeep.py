@@ -30,7 +30,7 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     move_folders = partial(folders.move_idle, store, lane, seal, config.seal_after_seconds, config.keep_runs_seconds)
     leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), move_folders
     await asyncio.gather(
-        _repeat(sealer.seal_due, lambda: True),
+        _repeat(sealer.seal_due, lambda: True, min(max(sealer.pause, _PAUSE_SECONDS), _LONGEST_PAUSE_SECONDS)),
         _repeat(partial(shelves.renew_plans, lane), leads),
         _repeat(sweeper.sweep, leads),
         _repeat(partial(spares.mend, lane), lambda: True),
@@ -39,16 +39,18 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     )
 
 
-async def _repeat(work: Callable[[], Awaitable[None]], is_due: Callable[[], bool]) -> None:
+async def _repeat(
+    work: Callable[[], Awaitable[None]], is_due: Callable[[], bool], usual: float = _PAUSE_SECONDS
+) -> None:
     """No live run depends on this work, so a failure only puts it off."""
-    pause = _PAUSE_SECONDS
+    pause = usual
     while True:
         await asyncio.sleep(pause)
         pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
         try:
             if is_due():
                 await work()
-            pause = _PAUSE_SECONDS
+            pause = usual
         except Unavailable as error:
             log.warning("the upkeep of finished runs is put off: %s", error)
         except Exception:

@@ -32,7 +32,7 @@ _LONGEST_LIST = 32 << 20  # Bytes, for about 500,000 ids. The list before it is 
 _LAG = 30_000_000  # Microseconds by which a live gateway's mark, or its disk, may be behind.
 _WENT_BACK = "went back in time, as after a restore or the return of old disks"
 _MARK = """
-    INSERT INTO marks VALUES (%(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1))
+    INSERT INTO marks SELECT %(name)s, %(boot)s, greatest(extract(epoch FROM now()) * 1e6, %(last)s + 1) FROM barrier()
     ON CONFLICT (gateway) DO UPDATE SET boot = excluded.boot, at = greatest(excluded.at, marks.at + 1)
     RETURNING at, ARRAY(SELECT gateway FROM marks WHERE boot = '' AND gateway <> %(name)s)
 """
@@ -126,7 +126,7 @@ class Memory:
                 self._ids.replace(self._older_ids)
 
     async def _leave_mark(self) -> None:
-        [(self._last, awaited)] = await self._lane.run(_MARK, self._names | {"last": self._last})
+        [(self._last, awaited)] = await self._lane.run(_MARK, self._names | {"last": self._last}, barrier=False)
         self._awaited = self._gateways.intersection(awaited)
         with suppress(OSError):
             await asyncio.to_thread(self._save, self._last)

@@ -133,15 +133,17 @@ class Sealer:
         self._lane, self._cipher = lane, store.cipher
         self.objects: Objects = store.bucket or TableObjects(lane)
         self._times = {"seconds": min(after_seconds, 1e10), "period": volume_seconds(keep_seconds)}
+        self.pause = after_seconds / _SHELVED_HASTE / 4  # Between rounds, so that each statement serves several runs.
         self.has_begun = False
+        self._has_changed = False  # Whether one of the runs last taken has changed, and so was not sealed.
         self._taken: list[_Taken] = []
         self._unwritten: dict[str, bytes] = {}
 
     async def seal_due(self) -> None:
-        """Seal runs until none is due. It rests between pages, to leave calls half of the gateway's loop."""
+        """Seal the runs that are due by now. It rests between pages, to leave calls half of the gateway's loop."""
         while True:
             began = time.thread_time()
-            if not await self.seal_some():
+            if await self.seal_some() < _RUNS_AT_ONCE and not self._has_changed:
                 return
             await asyncio.sleep(min(time.thread_time() - began, 1.0))
 
@@ -153,6 +155,7 @@ class Sealer:
             return 0
         found = await self._lane.run(_TAKE, self._times | {"place": self.objects.place})
         self._taken, self._unwritten = [_Taken(*row) for row in found], {}
+        self._has_changed = False
         try:
             summaries = [await self._try_writing(taken) for taken in self._taken]
             await self._flush()
@@ -162,7 +165,7 @@ class Sealer:
         if failed := [taken for taken, summary in zip(self._taken, summaries, strict=True) if not summary]:
             await self._lane.run(_NOTE_AGAIN, [[each.prefix for each in failed], [each.run for each in failed]])
         if written := list(filter(None, summaries)):
-            await self._lane.run(_SEAL, [Jsonb(written)])
+            self._has_changed = (False,) in await self._lane.run(_SEAL, [Jsonb(written)])
         return len(found)
 
     async def _try_writing(self, taken: _Taken) -> dict[str, object] | None:

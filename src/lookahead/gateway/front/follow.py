@@ -1,14 +1,14 @@
 """Saved output, as it comes, for the clients that wait on runs.
 
 A run that this gateway hosts costs no reads: its output is passed on as it is saved. All the other runs that are
-being followed here share one query, and take turns to read their output.
+being followed here share one query for what has changed, and one for their new output.
 """
 
 from __future__ import annotations
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Callable, Container, Sequence
+from collections.abc import AsyncGenerator, Callable, Container, Iterable, Mapping, Sequence
 from itertools import islice
 
 from lookahead.core.api import UnknownRun
@@ -19,7 +19,7 @@ from lookahead.store.postgres import Glance, PostgresStore
 PAST_THE_END = 1 << 62  # An offset at which a stream has nothing to give.
 _POLL_SECONDS = 0.05
 _POLL_SECONDS_A_RUN = 0.0005
-_READS_A_SECOND = 100  # For the output of runs that go on elsewhere. Each costs as much as a call that is hosted here.
+_READS_A_SECOND = 100  # For the output of runs that go on elsewhere. Each may need a statement of its own.
 _STRAINED_SECONDS, _STRAINED_READS = 0.5, 2  # At full strain, output lags. A run's end is still read at once.
 _BUFFER_BYTES = 1 << 20  # A client that falls further behind is served from the store.
 
@@ -29,7 +29,9 @@ def unknown(run: str) -> UnknownRun:
 
 
 class _Follower:
-    def __init__(self) -> None:
+    def __init__(self, offsets: Sequence[int]) -> None:
+        self.sent = list(offsets)
+        self.base: int | None = None  # Of its run, unless it is reading the store by itself.
         self.news = asyncio.Event()
         self.pieces: list[Output] = []
         self.size = 0
@@ -38,6 +40,15 @@ class _Follower:
     def look_again(self) -> None:
         self.stale = True
         self.news.set()
+
+    def add(self, pieces: Iterable[Output]) -> None:
+        for piece in () if self.stale else pieces:
+            if self.size < _BUFFER_BYTES:
+                self.pieces.append(piece)
+                self.size += len(piece.data)
+                self.news.set()
+        if self.size >= _BUFFER_BYTES:
+            self.look_again()
 
 
 class Followers:
@@ -49,7 +60,8 @@ class Followers:
 
     async def follow(self, run: str, offsets: Sequence[int], base: int | None) -> AsyncGenerator[Output | Run, None]:
         """`base` is that of the run which the offsets are from. Another with its id is not followed in its place."""
-        follower, sent = _Follower(), list(offsets)
+        follower = _Follower(offsets)
+        sent = follower.sent
         self._followers[run].add(follower)
         try:
             while True:
@@ -57,11 +69,11 @@ class Followers:
                 pieces, follower.pieces, follower.size = follower.pieces, [], 0
                 last = None
                 if follower.stale and not pieces:
-                    follower.stale = False
+                    follower.stale, follower.base = False, None
                     found, pieces, more = await self._store.output(run, sent)
                     if found is None or base not in (None, found.base):
                         raise unknown(run)
-                    base = found.base
+                    base = follower.base = found.base
                     if more:
                         follower.look_again()
                     elif found.state not in ("queued", "running"):
@@ -101,17 +113,36 @@ class Followers:
                     due.append(run)
                 elif now != then:
                     behind[run] = None
-            for run in due + list(islice(behind, round(pause * reads))):
+            turns = list(islice(behind, round(pause * reads)))
+            for run in due + turns:
                 behind.pop(run, None)
+            for run in due:
                 for follower in self._followers.get(run, ()):
                     follower.look_again()
+            await self._read_together([run for run in turns if run not in due], seen)
+
+    async def _read_together(self, runs: Sequence[str], seen: Mapping[str, Glance]) -> None:
+        """Give these runs' followers their new output. One that does not get all that was `seen` reads by itself."""
+        followers, readers = [], []
+        for run in runs:
+            for follower in self._followers.get(run, ()):
+                if follower.stale or follower.base is None or run not in seen:
+                    follower.look_again()
+                else:
+                    followers.append((follower, zip(follower.sent.copy(), seen[run].output, strict=True)))
+                    readers.append((run, follower.base, follower.sent.copy()))
+        found = await self._store.more_output(readers) if readers else []
+        for (follower, streams), pieces in zip(followers, found, strict=True):
+            follower.add(pieces)
+            starts = {piece[:2] for piece in pieces}
+            lasts = {
+                (stream, last) for stream, (sent, last) in enumerate(streams, 1) if last is not None and last >= sent
+            }
+            if not (pieces and lasts <= starts):
+                follower.look_again()
 
     def _saved(self, batch: Batch) -> None:
         for follower in self._followers.get(batch.run, ()):
-            for row in () if follower.stale else batch.rows:
-                if row.kind == Kind.OUTPUT and follower.size < _BUFFER_BYTES:
-                    follower.pieces.append(Output(int(row.key), row.number, row.data))
-                    follower.size += len(row.data)
-                    follower.news.set()
-            if batch.ending is not None or follower.size >= _BUFFER_BYTES:
+            follower.add(Output(int(row.key), row.number, row.data) for row in batch.rows if row.kind == Kind.OUTPUT)
+            if batch.ending is not None:
                 follower.look_again()

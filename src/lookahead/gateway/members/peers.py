@@ -239,6 +239,7 @@ class Peers:
         # A report is a beat old, so it may lack the last runs.
         tenant.expect_moved_runs(sum(other.report.running + 1 for other in self._others if other.boot in going))
         tenant.hear_queue(queued, len(running))
+        self.hub.saver.gateways = len(running)
         for pool in (share.pool for share in self.shares if share.pool.kind == "slots"):
             self.hub.gates[pool.quota].quota.backlog.note_queue(queued, sum(running), pool.total, max(1, len(running)))
         self._dead = {other.boot for other in self._others if other.report.process.seen_dead_by(self._process)}

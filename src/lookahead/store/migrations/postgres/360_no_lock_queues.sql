@@ -67,17 +67,19 @@ CREATE FUNCTION save(
 ) LANGUAGE plpgsql SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     homes smallint[];  -- The shelf of each batch that is owned.
-    target smallint;
+    unused text;  -- An assignment needs no plan, as a PERFORM does.
     latecomers int[] := '{}';  -- The fenced batches that have rows to add, and the lock on their run.
     late record;
 BEGIN
-    PERFORM barrier();
+    unused := barrier();
     postponed := '{}';
-    SELECT coalesce(array_agg(shelf IS NOT NULL ORDER BY place), '{}'), array_agg(shelf ORDER BY place)
-    INTO owned, homes FROM unnest(ids, epochs) WITH ORDINALITY b (id, epoch, place) LEFT JOIN LATERAL (
-        SELECT shelf FROM writable_runs WHERE id = b.id AND epoch = b.epoch FOR NO KEY UPDATE SKIP LOCKED
-    ) own ON true;
+    owned := '{}';
+    homes := ARRAY(
+        SELECT (SELECT shelf FROM writable_runs WHERE id = b.id AND epoch = b.epoch FOR NO KEY UPDATE SKIP LOCKED)
+        FROM (SELECT unnest(ids), unnest(epochs)) b (id, epoch)
+    );
     FOR i IN 1 .. cardinality(ids) LOOP
+        owned[i] := homes[i] IS NOT NULL;
         CONTINUE WHEN owned[i];
         IF EXISTS (SELECT FROM writable_runs WHERE id = ids[i] AND epoch = epochs[i]) THEN
             postponed := postponed || i;
@@ -104,8 +106,10 @@ BEGIN
         DELETE FROM records
         WHERE owned[forget_batches[i]] AND run = ids[forget_batches[i]] AND kind = result_kind AND key = forget_keys[i];
     END LOOP;
-    FOR target IN SELECT DISTINCT home FROM unnest(homes) home WHERE home IS NOT NULL LOOP
-        PERFORM shelve(target, ids, homes, row_batches, kinds, keys, numbers, datas);
+    FOR target IN 0 .. 4 LOOP
+        IF target = ANY (homes) THEN
+            unused := shelve(target::smallint, ids, homes, row_batches, kinds, keys, numbers, datas);
+        END IF;
     END LOOP;
     IF cardinality(latecomers) > 0 THEN
         FOR late IN

@@ -1,0 +1,86 @@
+"""Work that grows with a gateway's runs takes few statements and little log, and gives the same answers."""
+
+import asyncio
+import random
+
+import pytest
+from support.stand_in_runner import JOB
+from support.stores import REPORT, joined
+from support.waiting import until
+
+from lookahead.core.messages import Output
+from lookahead.gateway.front.follow import Followers
+from lookahead.store.base import Batch, Ending, Kind, Row
+from lookahead.store.members import Member
+
+
+def printed(run, offset, *pieces, stream=1):
+    rows = []
+    for piece in pieces:
+        rows.append(Row(Kind.OUTPUT, str(stream), offset, piece))
+        offset += len(piece)
+    return Batch(run, 1, rows)
+
+
+@pytest.mark.parametrize("shelf", [0, 2])
+async def test_followers_of_runs_hosted_elsewhere_share_their_reads(replicas, database, monkeypatch, shelf):
+    conninfo, runs = replicas.conninfo(database), [f"run{number}" for number in range(8)]
+    async with joined(conninfo) as host, joined(conninfo, "b") as store, asyncio.TaskGroup() as tasks:
+        replicas.sql(f"UPDATE shelves SET is_open = number = {shelf}", database)
+        for run in runs:
+            await host.queue.submit(run, JOB, {}, take=True)
+        followers, got, alone = Followers(store, (), lambda: 0.0), {run: [b"", b""] for run in runs}, []
+        output = store.output
+        monkeypatch.setattr(store, "output", lambda run, offsets: alone.append(run) or output(run, offsets))
+
+        async def follow(run):
+            async for item in followers.follow(run, (0, 0), None):
+                if type(item) is Output:
+                    got[run][item.stream - 1] += item.data
+
+        async def save(batches, out, err=b""):
+            await host.write(batches)
+            await until(lambda: all(streams == [out, err] for streams in got.values()))
+
+        await host.write([printed(run, 0, b"a") for run in runs])
+        following = [tasks.create_task(follow(run)) for run in runs]
+        await save([], b"a")
+        polling = tasks.create_task(followers.poll())
+        await save([printed(run, 1, b"b") for run in runs], b"ab")
+        await save([printed(run, 2, b"cd") for run in runs], b"abcd")
+        alone.clear()
+        await save([printed(run, 0, b"e", stream=2) for run in runs], b"abcd", b"e")
+        assert not alone
+
+        await save([printed(run, 3, b"d, overlapping") for run in runs], text := b"abcd, overlapping", b"e")
+        await save([printed(run, len(text), *[b"x"] * 200) for run in runs], text + b"x" * 200, b"e")
+        await host.write([Batch(run, 1, (), ending=Ending(0, None, {})) for run in runs])
+        await asyncio.gather(*following)
+        polling.cancel()
+
+
+async def test_a_shared_read_gives_nothing_of_another_run_with_the_same_id(replicas, database):
+    async with joined(replicas.conninfo(database)) as store:
+        await store.queue.submit("run", JOB, {}, take=True)
+        await store.write([printed("run", 0, b"a", b"b")])
+        found = await store.more_output([("run", 7, (0, 0)), ("run", 0, (1, 0)), ("unknown", 0, (0, 0))])
+        assert found == [[], [Output(1, 1, b"b")], []]
+
+
+async def test_a_ledger_that_is_written_in_pieces_reads_as_it_was_last_written(replicas, database):
+    chance, places = random.Random(0), [("model", f"runner{number}") for number in range(60)]
+    async with joined(replicas.conninfo(database)) as store:
+        members, bounds, wholes = store.members, dict.fromkeys(places[:50], 1), set()
+        for term in range(40):
+            place = chance.choice(places)
+            bounds[place] = bounds.get(place, 0) + 1
+            if term == 20:
+                del bounds[places[0]]
+            if term == 30:  # As after a restore.
+                replicas.sql("UPDATE ledgers SET base = 0, bounds = '', raised = NULL", database)
+            assert await members.write_ledger(term, bounds)
+            assert await members.close_ledger(Member("a", "deposed", 1, term + 1, {}, REPORT)) == bounds
+            if term == 10:
+                assert not await members.write_ledger(term, bounds), "it is closed"
+            wholes.update(replicas.sql("SELECT base FROM ledgers", database))
+        assert len(wholes) < 10
