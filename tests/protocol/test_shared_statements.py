@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+from contextlib import asynccontextmanager
 
+import psycopg
 import pytest
 from support.stand_in_runner import JOB
 from support.stores import REPORT, joined
@@ -11,7 +13,9 @@ from support.waiting import until
 from lookahead.core.messages import Output
 from lookahead.gateway.front.follow import Followers
 from lookahead.store.base import Batch, Ending, Kind, Row
+from lookahead.store.link import Link
 from lookahead.store.members import Member
+from lookahead.store.primary import SharingLane
 
 
 def printed(run, offset, *pieces, stream=1):
@@ -84,3 +88,45 @@ async def test_a_ledger_that_is_written_in_pieces_reads_as_it_was_last_written(r
                 assert not await members.write_ledger(term, bounds), "it is closed"
             wholes.update(replicas.sql("SELECT base FROM ledgers", database))
         assert len(wholes) < 10
+
+
+@asynccontextmanager
+async def no_connection_free(primary):
+    links = [await primary.for_runs.get() for _ in range(3)]
+    yield
+    await asyncio.sleep(0)
+    for link in links:
+        primary.for_runs.put_nowait(link)
+
+
+async def test_statements_that_wait_share_a_barrier_and_one_that_fails_goes_alone(replicas, database, monkeypatch):
+    conninfo, runs = replicas.conninfo(database), [f"run{number}" for number in range(20)]
+    async with joined(conninfo) as store:
+        lane, alone, commit = SharingLane(store.primary), [], Link.commit
+        monkeypatch.setattr(Link, "commit", lambda *given: alone.append(given[1]) or commit(*given))
+        with psycopg.connect(conninfo, target_session_attrs="read-write") as holder:
+            holder.execute("SELECT pg_advisory_xact_lock(1)")
+            async with no_connection_free(store.primary):
+                bad = "SELECT 1 / 0", "SELECT %s::text", "SELECT pg_advisory_xact_lock(1)", "DELETE FROM bundles"
+                wrong, unsendable, locked, dropped = (
+                    asyncio.create_task(lane.run(text, ["\0"] * text.count("%"))) for text in bad
+                )
+                submits = asyncio.gather(*(store.queue.submit(run, JOB, {}, take=False) for run in runs))
+                await asyncio.sleep(0)
+                dropped.cancel()
+            assert await submits == [(True, None)] * len(runs) and not locked.done()
+        await locked
+        for task, error in (wrong, psycopg.errors.DivisionByZero), (unsendable, psycopg.DataError):
+            with pytest.raises(error):
+                await task
+        assert set(alone) == set(bad[:3]) and len(await store.runs()) == len(runs)
+
+
+async def test_a_convoy_is_believed_only_after_its_barrier_and_is_sent_again_if_that_fails(replicas, database):
+    async with joined(replicas.conninfo(database)) as store:
+        # The first try ends its own session, after the submit has committed.
+        replicas.sql("CREATE SEQUENCE tries", database)
+        fatal = "SELECT nextval('tries') > 1 OR pg_terminate_backend(pg_backend_pid())"
+        async with no_connection_free(store.primary):
+            both = asyncio.gather(store.queue.submit("run", JOB, {}, False), SharingLane(store.primary).run(fatal))
+        assert await both == [(True, None), [(True,)]]

@@ -5,13 +5,15 @@ from __future__ import annotations
 import shlex
 import sys
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
 from psycopg.conninfo import conninfo_to_dict
 
 from lookahead.cluster import leader_key, programs, slots
-from lookahead.core.config import Config, Node, join_address
+from lookahead.core.config import Config, Node, is_loopback, join_address
 
 # Every commit waits while a new file of the log is filled with zeros, first at the primary and then at the standbys.
 LOG_FILE_MEGABYTES = 2
@@ -42,6 +44,7 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         # A reader on a standby, such as pg_dump, needs rows that vacuum would remove, so the primary keeps them. If it
         # still holds up replay it is cancelled, well before the replica could be taken for stuck.
         "hot_standby_feedback": "on",
+        "wal_receiver_status_interval": "1s",  # Until a standby's next word, the primary keeps each version of a row.
         "max_standby_streaming_delay": "5s",
         "max_standby_archive_delay": "5s",
         "wal_retrieve_retry_interval": "200ms",
@@ -53,9 +56,29 @@ def postgres_parameters(config: Config, credentials: Path) -> dict[str, str | in
         "log_checkpoints": "off",
         "log_error_verbosity": "terse",  # The details of an error quote rows.
     }
+    if _has_machines_of_its_own(config):
+        parameters |= {
+            # The rows of live runs stay here until they are sealed. Otherwise each is written out, and read again.
+            "shared_buffers": f"{min(max(_memory() // 8 >> 20, 256), 8192)}MB",
+            "bgwriter_lru_maxpages": 1000,  # Or saves would have to write other pages out, to make room for their own.
+            "bgwriter_lru_multiplier": 4,
+            "autovacuum_naptime": "10s",  # Queues and heartbeats leave dead rows, which each later statement passes.
+        }
     if config.tls:
         parameters |= {"ssl": "on", "ssl_cert_file": str(credentials), "ssl_key_file": str(credentials)}
     return parameters
+
+
+def _has_machines_of_its_own(config: Config) -> bool:
+    hosts = [node.host for node in config.of_role("store")]
+    return len(set(hosts)) == len(hosts) and not any(map(is_loopback, hosts))
+
+
+def _memory() -> int:
+    """Return the bytes of this machine, or of the container."""
+    with suppress(OSError, ValueError):
+        return min(psutil.virtual_memory().total, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return int(psutil.virtual_memory().total)
 
 
 def as_file(parameters: Mapping[str, object]) -> str:

@@ -28,14 +28,14 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
     sweeper = Sweeper(store, lane, config.keep_runs_seconds)
     seal = Seal(*config.data_keys("folders"))
     move_folders = partial(folders.move_idle, store, lane, seal, config.seal_after_seconds, config.keep_runs_seconds)
-    leaders_work = partial(shelves.tend, lane, config.seal_after_seconds), move_folders
     await asyncio.gather(
         _repeat(sealer.seal_due, lambda: True, min(max(sealer.pause, _PAUSE_SECONDS), _LONGEST_PAUSE_SECONDS)),
         _repeat(partial(shelves.renew_plans, lane), leads),
         _repeat(sweeper.sweep, leads),
         _repeat(partial(spares.mend, lane), lambda: True),
         _repeat(partial(compactor.compact, store.primary, lane), leads),
-        *(_repeat(work, lambda: sealer.has_begun and leads()) for work in leaders_work),
+        _repeat(partial(shelves.tend, lane, config.seal_after_seconds), leads),
+        _repeat(move_folders, lambda: sealer.has_begun and leads()),
     )
 
 

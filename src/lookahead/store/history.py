@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from psycopg.types.json import Jsonb
@@ -97,6 +97,13 @@ class History:
         for step, kept in STEPS.items():
             statement = "DELETE FROM activity WHERE step = %s AND start < %s"
             await self._writes.run(statement, [step, int(now - kept)], barrier=False)
+
+    async def totals(self, since: int, names: Sequence[str]) -> dict[str, float]:
+        """Return the fleet's sums of these figures, from a time that the shortest step still covers."""
+        sums = ", ".join("coalesce(sum((figures -> %s::text)::float8), 0)" for _ in names)
+        statement = f"SELECT {sums} FROM activity WHERE step = {min(STEPS)} AND start >= %s"
+        [row] = await self._reads.run(statement, [*names, since], barrier=False)
+        return dict(zip(names, row, strict=True))
 
     async def activity(self, since: int, width: int) -> dict[int, dict[str, float]]:
         """The fleet's figures, by the start of each interval of this width, which is a multiple of a step."""

@@ -28,6 +28,8 @@ from lookahead.store.conninfo import Server
 
 Rows = list[tuple[Any, ...]]
 Statement = tuple[str, Any]  # Its text, with psycopg's placeholders, and their values.
+_Query = tuple[bytes, tuple[int, ...]]  # A text for libpq, and the types of its values.
+_Adapted = tuple[_Query, Any, Any]  # With the values and their formats.
 
 LOADED = "SELECT pg_conf_load_time()::text"
 UNLOCK_AT_ONCE = "set_config('synchronous_commit', 'off', true)"
@@ -45,6 +47,8 @@ _BARRIER = f"""
     SELECT ARRAY[{", ".join(_UNSAFE)}], set_config('synchronous_commit', 'on', true),
         set_config('client_min_messages', 'warning', true), pg_logical_emit_message(true, 'lookahead', ''::text)
 """
+_UNLOCK = f"SELECT {UNLOCK_AT_ONCE}", ()
+_IMPATIENT = "SELECT set_config('lock_timeout', '20ms', true)", ()
 _PLACEHOLDER = re.compile(r"%(?:\((\w+)\))?([sbt%])")
 _READS_A_TURN = 128
 _USES_UNPREPARED, _MOST_PREPARED, _MOST_COUNTED = 5, 200, 1000
@@ -66,8 +70,8 @@ class Link:
         self.loaded: Rows = []  # When the server last loaded its settings, as far as is known.
         self._warning: str | None = None
         self._adapter = Transformer(connection)
-        self._uses: Counter[tuple[bytes, tuple[int, ...]]] = Counter()  # By text and types of values.
-        self._prepared: dict[tuple[bytes, tuple[int, ...]], bytes] = {}
+        self._uses: Counter[_Query] = Counter()
+        self._prepared: dict[_Query, bytes] = {}
         self._names = 0
         connection.add_notice_handler(self._note)
 
@@ -95,7 +99,7 @@ class Link:
             rows = await self.execute(statement, None, seconds)
             is_confirmed = False
         elif barrier:
-            unlocked = [(statement, values), (f"SELECT {UNLOCK_AT_ONCE}", ())]
+            unlocked = [(statement, values), _UNLOCK]
             rows, _, settings, loaded = await self._pipeline([unlocked, [(_BARRIER, ())], [(LOADED, ())]], seconds)
             _check_settings(settings)
             is_confirmed = self._was_known(loaded)
@@ -105,6 +109,26 @@ class Link:
         if not is_confirmed:
             await self.confirm(seconds)
         return rows
+
+    async def commit_each(self, statements: Sequence[Statement], seconds: float) -> list[Rows | None]:
+        """Run each statement in a transaction of its own, and then one barrier. Give None for any that has failed.
+
+        None of them waits long for a lock, since the others would wait too.
+        """
+        transactions = {}
+        for place, statement in enumerate(statements):
+            with contextlib.suppress(psycopg.Error, ValueError, TypeError, LookupError):
+                transactions[place] = [self._adapt(*each) for each in (_IMPATIENT, statement, _UNLOCK)]
+        checks = [[self._adapt(check, ())] for check in (_BARRIER, LOADED)]
+        *answers, settings, loaded = await self._exchange([*transactions.values(), *checks], seconds)
+        _check_settings(self._rows(_unless_failed(settings)[0]))
+        if not self._was_known(self._rows(_unless_failed(loaded)[0])):
+            await self.confirm(seconds)
+        found: list[Rows | None] = [None] * len(statements)
+        for place, results in zip(transactions, answers, strict=True):
+            with contextlib.suppress(psycopg.Error):
+                found[place] = self._rows(_unless_failed(results)[1])
+        return found
 
     async def confirm(self, seconds: float) -> None:
         """Return once a barrier has been committed with no settings loaded around it."""
@@ -128,10 +152,8 @@ class Link:
         deadline = asyncio.get_running_loop().call_later(seconds, self.cut)
         try:
             yield
-        except InternalError_ as error:  # File systems with checksums give errors for which PostgreSQL has no code.
-            if error.diag.source_file == "md.c":
-                raise IoError(str(error)) from error
-            raise
+        except InternalError_ as error:
+            raise _named(error) from None
         finally:
             deadline.cancel()
         if self._warning:
@@ -140,16 +162,22 @@ class Link:
     async def _pipeline(self, transactions: Sequence[Sequence[Statement]], seconds: float) -> list[Rows]:
         """Send these all at once, and return each statement's rows. Raise the first error, once all have ended."""
         adapted = [[self._adapt(*statement) for statement in transaction] for transaction in transactions]
-        server, preparing = self.connection.pgconn, {}
+        answers = await self._exchange(adapted, seconds)
+        return [self._rows(result) for results in answers for result in _unless_failed(results)]
+
+    async def _exchange(self, transactions: Sequence[Sequence[_Adapted]], seconds: float) -> list[list[PGresult]]:
+        """Send these all at once, and return the results of each transaction."""
+        server = self.connection.pgconn
+        preparing: dict[_Query, tuple[int, int, bytes]] = {}  # Each one's transaction, place in that, and name.
         with self._within(seconds):
             server.enter_pipeline_mode()
-            commands = 0
-            for transaction in adapted:
+            for number, transaction in enumerate(transactions):
+                commands = 0
                 for query, data, formats in transaction:
                     name = self._prepared.get(query)
-                    if name is None and (name := self._name_if_usual(query)):
+                    if name is None and query not in preparing and (name := self._name_if_usual(query)):
                         server.send_prepare(name, *query)
-                        preparing[commands] = query, name
+                        preparing[query] = number, commands, name
                         commands += 1
                     if name:
                         server.send_query_prepared(name, data, formats, Format.BINARY)
@@ -157,17 +185,15 @@ class Link:
                         server.send_query_params(query[0], data, query[1], formats, Format.BINARY)
                     commands += 1
                 server.pipeline_sync()
-            results = await self._results(len(transactions))
+            answers = [await self._results() for _ in transactions]
             server.exit_pipeline_mode()
-            for place, (query, name) in preparing.items():
-                if results[place].status == ExecStatus.COMMAND_OK:
+            for query, (number, place, name) in reversed(preparing.items()):
+                if answers[number][place].status == ExecStatus.COMMAND_OK:
                     self._prepared[query] = name
-            for result in results:
-                if result.status == ExecStatus.FATAL_ERROR:
-                    raise error_from_result(result)
-        return [self._rows(result) for place, result in enumerate(results) if place not in preparing]
+                    del answers[number][place]
+        return answers
 
-    def _adapt(self, statement: str, values: Any) -> tuple[tuple[bytes, tuple[int, ...]], Any, Any]:
+    def _adapt(self, statement: str, values: Any) -> _Adapted:
         """Return a statement's text with the types of its values, and those values with their formats, for libpq."""
         text, keys, formats = _numbered(statement)
         if not keys:
@@ -177,7 +203,7 @@ class Link:
         data = self._adapter.dump_sequence([values[key] for key in keys], formats)
         return (text, self._adapter.types or ()), data, self._adapter.formats
 
-    def _name_if_usual(self, query: tuple[bytes, tuple[int, ...]]) -> bytes | None:
+    def _name_if_usual(self, query: _Query) -> bytes | None:
         """Count a use of a statement that is not prepared, and return a new name if it should be."""
         if len(self._prepared) >= _MOST_PREPARED:
             return None
@@ -189,12 +215,12 @@ class Link:
         self._names += 1
         return b"lookahead%d" % self._names
 
-    async def _results(self, transactions: int) -> list[PGresult]:
-        """Finish sending, and read until so many transactions have ended. One that fails to commit adds an error."""
+    async def _results(self) -> list[PGresult]:
+        """Finish sending, and read until the next transaction has ended. One that fails to commit adds an error."""
         server = self.connection.pgconn
         results: list[PGresult] = []
         reads = 0
-        while transactions:
+        while True:
             while (is_sending := bool(server.flush())) or server.is_busy():
                 # libpq reads about 16 KB at a time, and a busy event loop takes long to come round again.
                 reads += 1
@@ -207,16 +233,27 @@ class Link:
                         f"the connection is lost: {server.error_message.decode(errors='replace')}"
                     )
             elif result.status == ExecStatus.PIPELINE_SYNC:
-                transactions -= 1
+                return results
             else:
                 results.append(result)
-        return results
 
     def _rows(self, result: PGresult) -> Rows:
         if not result.ntuples:
             return []
         self._adapter.set_pgresult(result)
         return self._adapter.load_rows(0, result.ntuples, tuple)
+
+
+def _named(error: psycopg.Error) -> psycopg.Error:
+    """File systems with checksums give errors for which PostgreSQL has no code."""
+    return IoError(str(error)) if isinstance(error, InternalError_) and error.diag.source_file == "md.c" else error
+
+
+def _unless_failed(results: list[PGresult]) -> list[PGresult]:
+    for result in results:
+        if result.status == ExecStatus.FATAL_ERROR:
+            raise _named(error_from_result(result))
+    return results
 
 
 def _check_settings(barrier: Rows) -> None:

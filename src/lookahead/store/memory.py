@@ -22,7 +22,7 @@ from lookahead.core import disk
 from lookahead.core.api import Refused
 from lookahead.store import migrations, rollback
 from lookahead.store.postgres import PostgresStore
-from lookahead.store.primary import Execute, Lane
+from lookahead.store.primary import Execute, SharingLane
 
 log = logging.getLogger(__name__)
 
@@ -76,7 +76,7 @@ def last_mark(folder: str) -> int:
 
 class Memory:
     def __init__(self, store: PostgresStore, folder: str, boot: str, gateways: Collection[str] = ()) -> None:
-        self._store, self._lane = store, Lane(store.primary, pool=store.primary.for_runs)
+        self._store, self._lane = store, SharingLane(store.primary)
         self._names = {"name": boot.partition("/")[0], "boot": boot}
         self._mark, self._ids, self._older_ids = (Path(folder, name) for name in ("mark", "runs", "runs.1"))
         self._first = Path(folder, "first-mark")  # The lists have every id since then.

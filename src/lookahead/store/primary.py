@@ -12,6 +12,7 @@ replica, so a statement that a barrier follows does not wait: the barrier does, 
 A server has only so many connections, so a process's lanes draw on a few small pools. A gateway has 11 connections at
 most: one each for notices, its heartbeat and sealing, three for saves and the ledger, three for other work that
 runs and their clients wait on, and two for all else. The lanes of a pool take turns, however long one's line is.
+Small statements that would have to wait go together instead, under one barrier, so slow commits do not ration them.
 """
 
 from __future__ import annotations
@@ -23,17 +24,19 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import Any
+from itertools import islice
+from typing import Any, TypeVar
 
 import psycopg
 from psycopg.errors import DataCorrupted, DeadlockDetected, IndexCorrupted, IoError, LockNotAvailable, UndefinedFile
 
 from lookahead.store.conninfo import SETTINGS, Server, logins
-from lookahead.store.link import LOADED, Link
+from lookahead.store.link import LOADED, Link, Statement
 from lookahead.store.link import Rows as Rows
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
 Execute = Callable[[str, Any], Awaitable[Rows]]
 
 DAMAGE_LOCK = 0x6C6F6F6B
@@ -51,6 +54,7 @@ _RETRY_SECONDS = 0.2
 _STATEMENT_SHARE = 2 / 3  # Of a lane's usual patience, after which the server ends the statement.
 _GROWTH = 4  # Of the patience, each time that it has run out.
 _COMPLAIN_SECONDS = 5.0
+_CONVOYS, _IN_A_CONVOY = 2, 64
 
 Pool = asyncio.LifoQueue[Link | None]
 """The connections that are idle, and a None for each one that may yet be opened."""
@@ -76,6 +80,7 @@ class Primary:
         self._complained = time.monotonic() - _COMPLAIN_SECONDS + 1
         self.address: Server | None = None
         self.for_saves, self.for_runs, self.for_the_rest = new_pool(3), new_pool(3), new_pool(2)
+        self.convoys = Convoys(self)
         self.troubles: dict[Server, Exception] = {}  # Why each server was last passed over.
         self.on_found: Callable[[Execute], Awaitable[None]] | None = None  # Looks at a primary before any lane uses it.
 
@@ -225,11 +230,13 @@ class Lane:
 
     async def _try(self, statement: str, values: Any, barrier: bool) -> Rows | None:
         """Return None after a lock timeout. Other lanes then get the connection first, since one may free the lock."""
+
+        async def commit(link: Link, seconds: float) -> Rows:
+            return [] if answer.cancelled() else await link.commit(statement, values, barrier, seconds)
+
         link = await self._free.get()
         # The driver answers a cancellation by asking the server to stop, and waits for a server that may be gone.
-        answer: asyncio.Future[Rows | None] = asyncio.shield(
-            self._primary.spawn(self._run(link, statement, values, barrier, lambda: answer.cancelled()))
-        )
+        answer: asyncio.Future[Rows | None] = asyncio.shield(self._primary.spawn(self._run(link, commit)))
         return await answer
 
     async def close(self) -> None:
@@ -240,22 +247,18 @@ class Lane:
         for link in filter(None, idle):
             await self._primary.hang_up(link)
 
-    async def _run(
-        self, link: Link | None, statement: str, values: Any, barrier: bool, is_abandoned: Callable[[], bool]
-    ) -> Rows | None:
+    async def _run(self, link: Link | None, commit: Callable[[Link, float], Awaitable[T]]) -> T | None:
         delay, seconds = 0.0, self._seconds
         try:
             while True:
                 began = float("inf")
                 try:
                     link = link or await self._primary.connect()
-                    if is_abandoned():
-                        return []
                     if seconds > self._seconds:
                         await link.execute("SET statement_timeout = 0", None, self._seconds)
                     began = time.monotonic()
                     try:
-                        rows = await link.commit(statement, values, barrier, seconds)
+                        rows = await commit(link, seconds)
                     except _DAMAGE:
                         await link.execute(_REPORT_DAMAGE, None, self._seconds)
                         raise
@@ -283,6 +286,64 @@ class Lane:
                     delay = _RETRY_SECONDS
         finally:
             self._free.put_nowait(link)
+
+
+class SharingLane(Lane):
+    """For small statements that runs and their clients wait on. One that would have to wait joins a convoy."""
+
+    def __init__(self, primary: Primary, width: int = 1) -> None:
+        super().__init__(primary, width, pool=primary.for_runs)
+
+    async def run(self, statement: str, values: Any = (), *, barrier: bool = True, awaits_repair: bool = True) -> Rows:
+        must_wait = values is not None and (self._turns.locked() or self._free.empty())
+        if must_wait and (rows := await self._primary.convoys.join((statement, values))) is not None:
+            return rows
+        return await super().run(statement, values, barrier=barrier, awaits_repair=awaits_repair)
+
+
+class Convoys(Lane):
+    """Sends the statements that are waiting when it gets a connection, all at once and under one barrier."""
+
+    def __init__(self, primary: Primary) -> None:
+        super().__init__(primary, _CONVOYS, pool=primary.for_runs)
+        self._waiting: dict[asyncio.Future[Rows | None], Statement] = {}
+        self._is_gathering = False
+
+    async def join(self, statement: Statement) -> Rows | None:
+        """Return None if the statement has failed, and so should go alone. It may have been run all the same."""
+        answer: asyncio.Future[Rows | None] = asyncio.get_running_loop().create_future()
+        self._waiting[answer] = statement
+        self._gather()
+        try:
+            return await answer
+        finally:
+            self._waiting.pop(answer, None)
+
+    def _gather(self) -> None:
+        if self._waiting and not self._is_gathering:
+            self._is_gathering = True
+            self._primary.spawn(self._send())
+
+    async def _send(self) -> None:
+        async def commit(link: Link, seconds: float) -> None:
+            if wanted := [answer for answer in taken if not answer.done()]:
+                found = await link.commit_each([taken[answer] for answer in wanted], seconds)
+                for answer, rows in zip(wanted, found, strict=True):
+                    if not answer.done():
+                        answer.set_result(rows)
+
+        async with self._turns:
+            link = await self._free.get()
+            taken = {answer: self._waiting.pop(answer) for answer in list(islice(self._waiting, _IN_A_CONVOY))}
+            self._is_gathering = False
+            self._gather()
+            try:
+                with contextlib.suppress(psycopg.Error):  # Each statement will meet it again.
+                    await self._run(link, commit)
+            finally:
+                for answer in taken:
+                    if not answer.done():
+                        answer.set_result(None)
 
 
 def _cancelling() -> bool:

@@ -28,7 +28,7 @@ from lookahead.store.base import UNFENCED, Ending, Kind, Row, Run
 from lookahead.store.cipher import UNREADABLE, Cipher
 from lookahead.store.lines import read_lines
 from lookahead.store.postgres import TURN
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.primary import Primary, SharingLane
 from lookahead.store.search import words_of
 from lookahead.store.teams import is_of
 from lookahead.store.turns import Line, Turns, place
@@ -108,8 +108,8 @@ class Queue:
     """One gateway's side. A statement may run twice, so a claim can be made and its answer lost: see `owned`."""
 
     def __init__(self, primary: Primary, boot: str, environments: Seal, cipher: Cipher) -> None:
-        self._lane = Lane(primary, 2, pool=primary.for_runs)
-        self._submits = Lane(primary, 2, pool=primary.for_runs)  # So a flood of submits holds up no takeover.
+        self._lane = SharingLane(primary, 2)
+        self._submits = SharingLane(primary, 2)  # So a flood of submits holds up no takeover.
         self._boot, self._seal, self._cipher = boot, environments, cipher
         self.waited = 0.0  # Seconds that the runs which this gateway has claimed had spent in the queue.
         self.before_submit: Callable[[], Awaitable[None]] | None = None

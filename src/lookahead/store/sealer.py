@@ -150,7 +150,7 @@ class Sealer:
     async def seal_some(self) -> int:
         """Seal a few of the runs that are due, and return how many it took on."""
         if not self.has_begun and self._cipher.is_on:
-            self.has_begun = await shut_out_older(self._lane, self._times["seconds"])
+            self.has_begun = await shut_out_older(self._lane, self._times["seconds"] / _SHELVED_HASTE)
         if not self.has_begun:
             return 0
         found = await self._lane.run(_TAKE, self._times | {"place": self.objects.place})

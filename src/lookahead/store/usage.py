@@ -9,7 +9,7 @@ from typing import Any
 from psycopg.types.json import Jsonb
 
 from lookahead.core.budgets import GROUPS, Balance, Budget
-from lookahead.store.primary import Lane, Primary
+from lookahead.store.primary import Lane, Primary, SharingLane
 
 FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost", "estimated_tokens"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
@@ -22,7 +22,7 @@ _WITH_LOST_TRIES = """(
 
 class Usage:
     def __init__(self, primary: Primary, boot: str) -> None:
-        self._reports, self._queries = Lane(primary, pool=primary.for_runs), Lane(primary)
+        self._reports, self._queries = SharingLane(primary), Lane(primary)
         self._boot, self._reported = boot, 0
 
     async def report(self, used: Sequence[Mapping[str, Any]], bids: Sequence[Mapping[str, Any]]) -> None:

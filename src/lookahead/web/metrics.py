@@ -19,7 +19,7 @@ from lookahead.store.history import Backlog, History
 from lookahead.store.record import Span
 from lookahead.web.activity import TOTALS, Activity, Figures, figures_of
 from lookahead.web.fleet import Fleet, NodeState
-from lookahead.web.overview import starts_of, totals_of
+from lookahead.web.overview import starts_of
 from lookahead.web.render import VIEWER
 from lookahead.web.usage import UsageMetrics
 
@@ -78,8 +78,8 @@ class Metrics(Collector):
         with suppress(TimeoutError):
             async with asyncio.timeout(_STORE_SECONDS):
                 self._unfunded = await self._desk.accounts.unfunded_runs()
-                intervals = await self._history.activity(starts.start, starts.step)
-                return await self._history.backlog(), figures_of(totals_of(intervals))
+                totals = await self._history.totals(starts.start, list(TOTALS))
+                return await self._history.backlog(), figures_of(totals)
         return None
 
     def collect(self) -> Iterator[Metric]:

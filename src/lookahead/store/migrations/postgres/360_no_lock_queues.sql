@@ -45,11 +45,14 @@ BEGIN
     WHERE boot = them AND (dead AND state <> 'dead' OR state = 'live' AND beat = last_beat);
 END $$;
 
--- The runs that their present epoch may write to.
+-- The runs that their present epoch may write to. A session's name is its gateway's, whose term is so read only once.
 CREATE VIEW writable_runs AS
 SELECT id, epoch, shelf FROM runs
 WHERE state IN ('finished', 'parked')
-    OR state = 'running' AND ((SELECT term FROM gateways WHERE boot = owners[epoch]) > owner_term) IS NOT TRUE;
+    OR state = 'running' AND (owner_term < CASE owners[epoch]
+        WHEN current_setting('application_name') THEN (SELECT term FROM gateways WHERE boot = current_setting('application_name'))
+        ELSE (SELECT term FROM gateways WHERE boot = owners[epoch])
+    END) IS NOT TRUE;
 
 -- Saves many runs' batches. Rows name their batch by position. The lock on a run makes a takeover come wholly before or
 -- wholly after. `owned` tells for each batch whether it was written as the owner's. `postponed` has the positions of
