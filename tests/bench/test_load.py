@@ -8,7 +8,7 @@ from lookahead.bench.arrivals import arrivals
 from lookahead.bench.figures import of_runs, of_speedups, quantile
 from lookahead.bench.judge import Traced
 from lookahead.bench.load import Outcome
-from lookahead.bench.waits import split
+from lookahead.bench.waits import longest_stall, split
 
 
 @pytest.mark.quick
@@ -127,3 +127,5 @@ def test_a_wait_is_split_by_where_each_call_was():
     parts, added = split(trace, served, due=100, ended=114, server_ahead=50)
     assert parts == {"start": 1, "local": 2, "out": 1.5, "needed": 2.5, "early": 2, "effect": 1, "back": 3, "end": 1}
     assert added == [1.5, 2]
+    assert longest_stall(trace, served, due=100, ended=114, server_ahead=50) == 3
+    assert longest_stall(trace, served, due=100, ended=130, server_ahead=50) == 18

@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 from lookahead import Client
 from lookahead.client import Refused, Unreachable, gateways
 from lookahead.client.gateways import Gateways
+from lookahead.cluster import layout
 from lookahead.core import bundle, config, wire
 from lookahead.core.api import PREFIX, Answer
 from lookahead.core.errors import UsageError
@@ -181,3 +182,23 @@ def test_a_repeated_submit_with_other_data_does_not_give_the_old_result(cluster,
         script.with_name("city.txt").write_text(city)
         outcome = scripts.cli("submit", "--cluster", cluster.config, "--wait", "--run-id", "other-data", script)
     assert outcome.code and not outcome.stdout and "another city.txt" in outcome.stderr
+
+
+@pytest.mark.quick
+def test_a_request_meets_at_most_one_gateway_of_a_lost_zone(tmp_path, monkeypatch):
+    cluster = layout.create(tmp_path, gateways=12, zones=3)
+    firsts = set()
+    for lost in "zone1", "zone2", "zone3":
+        for run in range(100):
+            tried = []
+
+            def exchange(node, *_, lost=lost, tried=tried):
+                tried.append(node)
+                if node.zone == lost:
+                    raise TimeoutError("timed out")
+                yield Answer(node.name)
+
+            monkeypatch.setattr(client := Gateways(cluster), "_exchange", exchange)
+            assert client.ask("run", f"r{run}") == tried[-1].name and len(tried) <= 2
+            firsts.add(tried[0].name)
+    assert len(firsts) == 12

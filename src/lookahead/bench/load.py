@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import math
 import multiprocessing
 import os
 import signal
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
+from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple
@@ -18,7 +21,7 @@ import msgspec
 from lookahead.bench import reruns
 from lookahead.bench.arrivals import Arrival
 from lookahead.bench.judge import judge, read_trace, without_trace
-from lookahead.bench.waits import split
+from lookahead.bench.waits import longest_stall, split
 from lookahead.client import Client, Result
 from lookahead.client.describe import describe
 from lookahead.core import config
@@ -31,6 +34,8 @@ from lookahead.store.base import Kind
 _LEAD_SECONDS = 3.0  # For the worker processes to start.
 _DRAIN_SECONDS = 120.0  # For a finished run's unwanted calls to end.
 _ADDED_A_RUN = 8
+_MOST_READ = 500  # Runs whose timelines are read. Reading all would put a load on the store that no user does.
+_READ_SECONDS = 60.0
 UNFINISHED = "it had not ended when --patience ran out"
 
 
@@ -62,15 +67,18 @@ class Outcome(msgspec.Struct):
     calls: int = 0
     latency: float = 0.0  # Of its consumed calls and its stated local work, in sum.
     limit: float = 0.0  # The same with every branch foreseen and no quota. Side effects and local work stay in order.
-    host: str = ""  # Of its last runner.
     parts: dict[str, float] = {}  # Of its wait, if it was right: see `waits`.
     added: list[float] = []  # A sample of those that `waits.split` gives.
+    stall: float = 0.0  # See `waits.longest_stall`.
     model_needed: float = 0.0
     model_spent: float = 0.0
     tokens_needed: int = 0
     tokens_billed: int = 0
     refused: int = 0
+    host: str = ""  # Of its last runner. This and the next five are from its timeline, if that was read.
+    spans: int = 0
     behind_guess: int = 0
+    effects_held: int = 0
     quota_waits: list[float] = []
     saving: list[float] = []
     model_calls: list[tuple[float, float]] = []
@@ -83,7 +91,8 @@ def drive(load: Load, arrivals: Sequence[Arrival]) -> tuple[float, list[Outcome]
     context = multiprocessing.get_context("spawn")
     watched, alive = context.Pipe(duplex=False)
     with ProcessPoolExecutor(load.workers, context, _end_with, (watched,)) as pool, watched, alive:
-        shares = [pool.submit(_work, load, name, began, numbered[n :: load.workers]) for n in range(load.workers)]
+        work = partial(_work, load, name, began, math.ceil(len(arrivals) / _MOST_READ))
+        shares = [pool.submit(work, numbered[n :: load.workers]) for n in range(load.workers)]
         outcomes = [outcome for share in shares for outcome in share.result()]
     return began, sorted(outcomes, key=lambda outcome: outcome.at)
 
@@ -99,17 +108,38 @@ def _end_with(parent: Connection) -> None:
     threading.Thread(target=watch, daemon=True).start()
 
 
-def _work(load: Load, name: str, began: float, share: list[tuple[int, Arrival]]) -> list[Outcome]:
+def _work(load: Load, name: str, began: float, read_every: int, share: list[tuple[int, Arrival]]) -> list[Outcome]:
+    """Only a run's end is bound by the load's patience. Each that has ended by then is judged."""
     allow_most_files()
     threading.stack_size(512 << 10)
     worker = _Worker(load, began, [arrival for _, arrival in share])
-    threads, pending = ThreadPoolExecutor(len(share) or 1), {}  # Those that still wait end with this process.
-    for number, arrival in share:
+    threads, visits = ThreadPoolExecutor(len(share) or 1), []  # Those that still wait end with this process.
+    for turn, (number, arrival) in enumerate(share):
         time.sleep(max(0.0, began + arrival.at - time.time()))
-        unfinished = Outcome(arrival.at, arrival.script.stem, arrival.task, f"{name}-{number}", [UNFINISHED])
-        pending[threads.submit(worker.attend, unfinished.run, number, arrival)] = unfinished
-    wait(pending, load.patience)
-    return [outcome.result() if outcome.done() else unfinished for outcome, unfinished in pending.items()]
+        visit = _Visit(number, arrival, f"{name}-{number}", turn % read_every == 0, Future(), Future())
+        visits.append((visit, threads.submit(worker.attend, visit)))
+    wait([visit.ended for visit, _ in visits], load.patience)
+    judged = {visit.number: visit.judged for visit, _ in visits if visit.ended.done()}
+    wait(judged.values())
+    wait([whole for visit, whole in visits if visit.number in judged], load.patience and _READ_SECONDS)
+    return [
+        (whole if whole.done() else visit.judged).result() if visit.number in judged else visit.outcome(UNFINISHED)
+        for visit, whole in visits
+    ]
+
+
+class _Visit(NamedTuple):
+    """One arrival, and how far its worker has come with it."""
+
+    number: int
+    arrival: Arrival
+    run: str
+    is_read: bool
+    ended: Future[None]
+    judged: Future[Outcome]
+
+    def outcome(self, *faults: str) -> Outcome:
+        return Outcome(self.arrival.at, self.arrival.script.stem, self.arrival.task, self.run, [*faults])
 
 
 class _Worker:
@@ -123,31 +153,46 @@ class _Worker:
         self._hosts = {node.name: node.host for node in config.load(load.cluster).nodes}
         self._replays = threading.Semaphore(2)
 
-    def attend(self, run: str, number: int, arrival: Arrival) -> Outcome:
-        shard = number % len(self._sims)
+    def attend(self, visit: _Visit) -> Outcome:
+        outcome = visit.outcome()
+        try:
+            try:
+                result = self._run(outcome, visit)
+            finally:
+                visit.ended.set_result(None)
+            self._check(outcome, visit.arrival, result, visit.number % len(self._sims))
+        except (UsageError, TimeoutError) as error:
+            outcome.faults.append(str(error))
+        except BaseException as error:
+            visit.judged.set_exception(error)
+            raise
+        visit.judged.set_result(outcome)
+        if visit.is_read and not outcome.faults:
+            with suppress(UsageError):
+                return self._with_timeline(outcome)
+        return outcome
+
+    def _run(self, outcome: Outcome, visit: _Visit) -> Result:
+        run, arrival, shard = visit.run, visit.arrival, visit.number % len(self._sims)
         env = self._sims[shard].env(run) | self._load.envs[shard]
         env |= {"AGENT_SCALE": str(self._scales[shard]), "AGENT_WORK": str(self._load.work), "AGENT_TRACE": "-"}
         is_unmarked = arrival.script in self._load.unmarked
         if is_unmarked:
             env = reruns.env_for(self._sims[shard], run)
         due = self._began + arrival.at
-        outcome = Outcome(arrival.at, arrival.script.stem, arrival.task, run, late=time.time() - due)
-        try:
-            result = self._client.run(
-                self._shipments[arrival.script],
-                [arrival.task],
-                run_id=run,
-                env=env,
-                prefetch=reruns.marks_for(self._sims[shard]) if is_unmarked else (),
-                sequential=self._load.sequential,
-                time_limit=self._load.time_limit,
-                line_buffered=False,
-            )
-            outcome.wait, outcome.attempts = time.time() - due, result.run.epoch
-            self._check(outcome, arrival, result, shard)
-        except (UsageError, TimeoutError) as error:
-            outcome.faults.append(str(error))
-        return outcome
+        outcome.late = time.time() - due
+        result = self._client.run(
+            self._shipments[arrival.script],
+            [arrival.task],
+            run_id=run,
+            env=env,
+            prefetch=reruns.marks_for(self._sims[shard]) if is_unmarked else (),
+            sequential=self._load.sequential,
+            time_limit=self._load.time_limit,
+            line_buffered=False,
+        )
+        outcome.wait, outcome.attempts = time.time() - due, result.run.epoch
+        return result
 
     def _check(self, outcome: Outcome, arrival: Arrival, result: Result, shard: int) -> None:
         sim, zero = self._sims[shard], self._began + self._clocks_ahead[shard]
@@ -173,12 +218,21 @@ class _Worker:
             due, trace, ahead = self._began + arrival.at, read_trace(stderr), self._clocks_ahead[shard]
             outcome.parts, added = split(trace, verdict.served, due, due + outcome.wait, ahead)
             outcome.limit, outcome.added = verdict.ideal, added[:: len(added) // _ADDED_A_RUN + 1]
-        places = self._client.record(outcome.run, [Kind.PLACE]).places
-        outcome.host = self._hosts.get(places[max(places)].runner, "") if places else ""
+            outcome.stall = longest_stall(trace, verdict.served, due, due + outcome.wait, ahead)
         outcome.faults, outcome.calls, outcome.latency = verdict.faults, verdict.calls, verdict.plain
         outcome.model_needed, outcome.model_spent = verdict.model_needed, verdict.model_spent
         outcome.tokens_needed, outcome.tokens_billed = verdict.tokens_needed, sum(e.get("billed", 0) for e in log)
+
+    def _with_timeline(self, outcome: Outcome) -> Outcome:
+        places = self._client.record(outcome.run, [Kind.PLACE]).places
         consumed = [span for span in self._client.timeline(outcome.run) if used(span)]
-        outcome.quota_waits = [span.waited for span in consumed if span.waited > 0]
-        outcome.behind_guess = sum(span.behind_guess for span in consumed)
-        outcome.saving = [span.saving for span in consumed]
+        under_quota = [span for span in consumed if span.quota]
+        return msgspec.structs.replace(
+            outcome,
+            host=self._hosts.get(places[max(places)].runner, "") if places else "",
+            spans=len(consumed),
+            quota_waits=[span.waited for span in under_quota if span.waited > 0],
+            behind_guess=sum(span.behind_guess for span in under_quota),
+            effects_held=sum(span.effect and span.behind_guess and not span.quota for span in consumed),
+            saving=[span.saving for span in consumed],
+        )

@@ -42,6 +42,7 @@ def tables(reports: Sequence[Report]) -> dict[str, Table]:
     found = {
         "a script's wait, s": _waits(timed),
         "by script, s": _by_script(timed),
+        "a run's longest stall, s": _stalls(runs, end),
         "runners' machines": _tail(timed),
         "machines, in shares of their time": _machines(spans),
         "nodes": _roles(spans, finished / (end - start)),
@@ -90,8 +91,22 @@ def _by_script(runs: Sequence[Outcome]) -> Table:
     }
 
 
+def _stalls(runs: Sequence[Outcome], end: float) -> Table:
+    """Set the runs that ended within the timed span beside the later ones, which a fault after that span meets."""
+
+    def kind(run: Outcome) -> str:
+        if run.at + run.wait < end:
+            return "ended in the timed span or before"
+        when = "later arrivals" if run.at >= end else "live at its end"
+        return f"{when}, {'moved or restarted' if run.attempts > 1 else 'in one place'}"
+
+    groups = _grouped([run for run in runs if run.parts], kind)
+    return {name: {"runs": len(own)} | _spread(run.stall for run in own) for name, own in groups.items()}
+
+
 def _tail(runs: Sequence[Outcome]) -> Table:
-    ratios = [median(run.wait / run.limit for run in own) for own in _grouped(runs, lambda run: run.host).values()]
+    read = [run for run in runs if run.host]
+    ratios = [median(run.wait / run.limit for run in own) for own in _grouped(read, lambda run: run.host).values()]
     return {"median wait over the limit": _spread(ratios) | {"worst": max(ratios)}} if ratios else {}
 
 

@@ -42,3 +42,20 @@ def split(
         if kind != "early":
             added.append(call.got - call.asked - (entry["end"] - entry["start"]))
     return parts, added
+
+
+def longest_stall(
+    trace: Sequence[Traced], served: Sequence[Entry], due: float, ended: float, server_ahead: float
+) -> float:
+    """Return the longest time in which the script neither awaited a server nor took a result. Local work counts.
+
+    A fault shows as one such stall, or as several where each of a run's next steps is slow.
+    """
+    edges = [due]
+    for call, entry in zip(trace, served, strict=True):
+        if entry["end"] - server_ahead > call.asked:
+            edges += [min(max(entry[key] - server_ahead, call.asked), call.got) for key in ("start", "end")]
+        else:
+            edges += [call.got, call.got]
+    edges.append(ended)
+    return max(until - since for since, until in zip(edges[::2], edges[1::2], strict=True))

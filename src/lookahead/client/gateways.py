@@ -6,7 +6,9 @@ import hashlib
 import os
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
+from itertools import count
 from typing import Any, BinaryIO
 
 from lookahead.core import wire
@@ -69,6 +71,7 @@ class Gateways:
         """Those that failed in the last minute come last.
 
         Otherwise it depends on the run, which spreads the load, and has a run followed at the gateway that took it.
+        Zones take turns, so that a lost one costs a request one silence.
         """
         recent = time.monotonic() - _SHUNNED_SECONDS
 
@@ -76,7 +79,8 @@ class Gateways:
             failed = max(self._failed.get(node.name, recent), recent)
             return failed, hashlib.sha256(ascii((subject, node.name)).encode()).digest()
 
-        return sorted(self._nodes, key=rank)
+        ranked, turns = sorted(self._nodes, key=rank), defaultdict[str, Iterator[int]](count)
+        return sorted(ranked, key=lambda node: (rank(node)[0], next(turns[node.zone])))
 
     def _has_failed_lately(self, node: Node) -> bool:
         return node.name in self._failed and time.monotonic() - self._failed[node.name] < _SHUNNED_SECONDS
