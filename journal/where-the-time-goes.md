@@ -153,3 +153,66 @@ Gateways were at 2.1 to 2.5 cores under 15 offered, so their part of this load i
 
 No run parked, but the load ended about when those waits did, so their outcome was not seen. Half of its calls are streams that go through relays, and a needed one that has begun waits 60 s for a silent relay.
 Runners chose relays in any zone, so the loss reached runs in all three. Since `c0b02458` they prefer their own zone's. That has not been measured.
+
+## With sessions at runners, on 70 machines
+
+These loads ran once each at `79b5ddc4`, in turn on one cluster. [The questions](proof-on-many-machines.md#with-sessions-at-runners) came first.
+Three zones, 2 ms apart, had 3 machines of 8 cores for the store, 12 of 6 for 24 gateways and 24 relays, and 45 of 8 for runners. Ten more held 42 simulators and four generators.
+Traffic went through tunnels that use the machines' cores. The quota was not cancellable. The judge passed all 11,480 runs that it reached.
+
+### Larkspur's load
+
+40,000 scripts an hour, with local work, on 300 runners and 5,000 slots. Of 1,335 timed runs, 165 long ones had not ended when the load was stopped, all 97 chains among them.
+Counted as the slowest, they leave **a median of 6.7x**. The worst 1% was not seen. The table is of the other runs.
+
+| Seconds | Median | 90% | 99% | Mean |
+|---|---|---|---|---|
+| In order | 393 | 486 | 637 | 404 |
+| The limit | 51 | 207 | 365 | 78 |
+| **Its wait** | **56** | **138** | **207** | **70** |
+| From submit to the first call | 0.2 | 0.3 | 1.5 | 0.2 |
+| Computing, or waiting for a core | 0.1 | 5.7 | 12 | 1.5 |
+| Calls on their way out | 0.1 | 0.9 | 2.2 | 0.3 |
+| At the server | | | | 64 |
+| Results on their way back | 3.5 | 5.8 | 8.4 | 3.6 |
+| Added to a call that is not early | 0.077 | 0.24 | 0.87 | 0.12 |
+
+### The target
+
+160,000 an hour with no local work, on 1,000 runners and 20,000 slots. **For 230 s nothing queued,** and the rate of finished runs had risen to 139,000 while the long ones were still filling in.
+The release had collapsed at that rate on 36 gateways.
+
+| For a script | Larkspur's load | The target | The release, in load B |
+|---|---|---|---|
+| Gateways' CPU | 0.92 s | 0.50 s | 2.1 s |
+| Relays' | 0.52 s | 0.10 s | |
+| The three replicas' | 0.31 s | 0.17 s | 0.45 s for the primary alone |
+| Runners' | 21 s | 7.7 s | 19 s |
+| Transactions | 290 | 150 | 510 |
+| Log | 0.5 MB | 0.5 MB, and 1.3 MB once sealing began | 0.8 MB |
+
+Runners' machines computed for 87% of their time at the target, and the simulators' were full. So a call's 0.58 s of added time there is partly theirs.
+
+### A lost zone, which it did not get over
+
+The primary's zone was cut off silently at 234 s, and came back at 357 s.
+
+| Seconds | Finished an hour, by gateways' counts | Running; queued | Guesses waiting | A save |
+|---|---|---|---|---|
+| 200 to 220 | 138,000 | 3,945; 0 | 2,081 | 0.11 s |
+| 240 to 280 | 50,000 | 3,556; 1,946 | 2 | 3.0 s |
+| 300 to 340 | 82,000 | 5,276; 1,424 | 10,834 | 0.4 s |
+| 380 to 480 | 70,000 | 6,951; 3,315 | 77,358 | 0.7 s |
+| 500 to 600 | 98,000 | 4,389; 7,867 | 157 | 1.4 s |
+
+No run parked, and it did not collapse as the release did. But it never caught up.
+
+- **The new primary stayed full.** Its sessions waited for the log, for extending tables and for buffers, of which it had 256 MB on a machine of 32 GB. Counts of runs had read 145 million rows.
+- **Live runs nearly doubled meanwhile,** so the permits had not seen the bottleneck.
+- **Clients heard of a run's end 20 to 150 s late.** A gateway read one run's end for each commit on a connection, and commits took a second.
+- The generators' judges fell behind, and read every run's timeline from that store. So 18,225 runs count as unfinished, many of which had ended. `lookahead bench` now reads a sample, and judges each run that has ended.
+
+### A wrong guess
+
+0.15% of needed calls counted as waiting behind a guess, which looked like a fault of the shares. But they came in steps of 0.25 s, also while the quota was empty, and nearly all in two workloads.
+They were side effects that [kept clear of their own run's lookups](busy-pages.md#side-effects). The report now counts those apart.
