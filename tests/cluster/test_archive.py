@@ -239,9 +239,11 @@ def test_one_chain_follows_failovers_and_drops_what_only_a_lost_primary_had(tmp_
                     senders = "SELECT pid FROM pg_stat_replication WHERE application_name = ANY (%s)"
                     for (pid,) in store.execute(senders, [standbys]).fetchall():
                         psutil.Process(pid).suspend()
+                    nodes.signal(signal.SIGSTOP, *standbys)  # Or after 10 s they would ask for other senders.
                     store.execute("INSERT INTO marks SELECT -generate_series(1, 50000)")
                 wait_for_archive(nodes.config)
             nodes.kill(old)
+            nodes.signal(signal.SIGCONT, *standbys)
             assert nodes.commit()
             nodes.start(old)
             nodes.wait_until_ready()

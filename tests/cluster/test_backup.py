@@ -36,6 +36,13 @@ print("marked", flush=True)
 while sys.argv[2:] and not os.path.exists(sys.argv[2]):
     time.sleep(0.1)
 """
+# Or a standby that lags would be restarted after 15 s, and catch up.
+NEVER_STUCK = """
+import sys
+if any(word.startswith("store") for word in sys.orig_argv):
+    from lookahead.cluster import store
+    store._STUCK_TICKS *= 1000
+"""
 
 
 @pytest.fixture(scope="module")
@@ -102,7 +109,10 @@ def test_a_backup_follows_a_link_and_replaces_no_pipe_or_settings(replicas, tmp_
     assert pipe.is_fifo() and link.is_symlink() and (tmp_path / "elsewhere").read_bytes().startswith(b"PGDMP")
 
 
-def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(scripts, tmp_path):
+def test_a_lagging_standby_is_not_copied_and_a_restore_runs_nothing_again(scripts, tmp_path, monkeypatch):
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(NEVER_STUCK)
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
     script, marks, go, file = scripts.write(MARKS), tmp_path / "marks", tmp_path / "go", tmp_path / "store.backup"
     with running_cluster(tmp_path / "cluster", "--gateways=1", "--runners=1") as cluster:
         client = Client(load(cluster.dir))
