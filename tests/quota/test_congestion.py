@@ -6,7 +6,7 @@ import random
 import pytest
 
 from lookahead.dialects.hints import Budget
-from lookahead.quota.congestion import Congestion, Phase, Signal
+from lookahead.quota.congestion import Congestion, Phase, Scope, Signal
 
 pytestmark = pytest.mark.quick
 
@@ -167,3 +167,17 @@ def test_under_any_schedule_retry_after_is_obeyed_and_calm_comes_back(seed, long
     answer(congestion, flying, now)
     congestion.wake_at(now + 10)
     assert congestion.is_idle(now + 200) and len(fill(congestion, now + 200)) == 1000
+
+
+def test_a_signal_names_the_keys_of_guesses_until_each_is_reached_or_refused():
+    congestion = Congestion()
+    for call, key in ("a", 1), ("b", 1), ("c", 2):
+        congestion.sent(call, "run", 0, True, 0, Scope(key))
+    congestion.promoted("a")
+    congestion.ended("a", 1, answered=True)
+    assert sorted(congestion.signal(1, False).surplus) == [1, 2]
+    congestion.promoted("b")
+    assert congestion.signal(1, False).surplus == (2,)
+    congestion.refused("c", 1, None)
+    congestion.ended("c", 1, answered=False)
+    assert congestion.signal(1, False).surplus == ()

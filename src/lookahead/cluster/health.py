@@ -36,9 +36,10 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
     """A runner or a relay is ready when every ready gateway among `nodes` has heard from it."""
     servers = [node for node in nodes if "gate" in node.ports]
     gateways = [node for node in nodes if node.role == "gateway"]
+    wants_callers = any(node.role in CALLERS for node in nodes)
     gates, reports = await asyncio.gather(
         asyncio.gather(*(ask(session, node, "status", Health) for node in servers)),
-        asyncio.gather(*(_readiness(session, config, node) for node in gateways)),
+        asyncio.gather(*(_readiness(session, config, node, wants_callers) for node in gateways)),
     )
     found = {node.name: health or SILENT for node, health in zip(servers, gates, strict=True)}
     newest = max((health.promised for health in found.values()), default=0)
@@ -56,8 +57,10 @@ async def survey(session: aiohttp.ClientSession, config: Config, nodes: Sequence
     return found
 
 
-async def _readiness(session: aiohttp.ClientSession, config: Config, gateway: Node) -> Readiness | None:
-    headers = {"Authorization": f"Bearer {config.secret}"}
+async def _readiness(
+    session: aiohttp.ClientSession, config: Config, gateway: Node, wants_callers: bool
+) -> Readiness | None:
+    headers = {"Authorization": f"Bearer {config.secret}"} if wants_callers else {}
     try:
         async with session.get(f"{config.api_url(gateway)}/readyz", headers=headers, raise_for_status=False) as reply:
             return msgspec.json.decode(await reply.read(), type=Readiness)

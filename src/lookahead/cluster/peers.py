@@ -39,10 +39,10 @@ class Status(Protocol):
 _S = TypeVar("_S", bound=Status)
 
 
-def open_session(config: Config, node: Node) -> aiohttp.ClientSession:
-    """A client for gate ports and etcd, which presents `node`'s certificate."""
+def open_session(config: Config, node: Node, keep_seconds: float = 15.0) -> aiohttp.ClientSession:
+    """A client for gate ports and etcd, which presents `node`'s certificate. Idle connections stay so long."""
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.client_context(config, node)),
+        connector=aiohttp.TCPConnector(ssl=tls.client_context(config, node), keepalive_timeout=keep_seconds),
         timeout=aiohttp.ClientTimeout(total=SILENCE),
         raise_for_status=True,
     )

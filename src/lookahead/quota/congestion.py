@@ -29,6 +29,7 @@ from collections import Counter, OrderedDict, deque
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
 from enum import Enum
+from functools import cached_property
 from itertools import count
 from typing import NamedTuple
 
@@ -112,6 +113,31 @@ class _Call:
     refused: bool = False
 
 
+class _Others:
+    """The other gateways' latest signals. They come several times a second, so each sum waits until it is wanted."""
+
+    def __init__(self, me: str, signals: Mapping[str, Signal]) -> None:
+        self._me, self.signals = me, signals
+
+    @cached_property
+    def seats(self) -> int:
+        return sum(signal.seats for signal in self.signals.values())
+
+    @cached_property
+    def exposed(self) -> int:
+        return sum(signal.exposed for signal in self.signals.values())
+
+    @cached_property
+    def guessers(self) -> int:
+        return sum(signal.guessed for signal in self.signals.values())
+
+    @cached_property
+    def turn(self) -> tuple[int, int]:
+        """This gateway's rank among those that want more, and their number."""
+        rivals = [name for name, signal in self.signals.items() if signal.wants]
+        return sum(name < self._me for name in rivals), len(rivals) + 1
+
+
 class Congestion:
     def __init__(self) -> None:
         self.phase = Phase.CALM
@@ -144,9 +170,8 @@ class Congestion:
         self._acting_keys: dict[int, float] = {}  # When each last had a side effect.
         self.footprint = Footprint()
         self.effects, self.streams = Evidence(), Evidence()
-        self._others: Mapping[str, Signal] = {}
+        self._others = _Others("", {})
         self._heard: dict[str, int] = {}
-        self._rank, self._sharers = 0, 1
 
     # Events.
 
@@ -268,10 +293,8 @@ class Congestion:
     def hear(self, me: str, others: Mapping[str, Signal], now: float) -> None:
         """The latest signals of the other gateways, by name."""
         self._advance(now)
-        self._others = others
-        self.footprint.hear(Summary(it.quiet, it.surplus, it.haunted) for it in others.values() if it.guessed)
-        rivals = [name for name, signal in others.items() if signal.wants]
-        self._rank, self._sharers = sum(name < me for name in rivals), len(rivals) + 1
+        self._others = _Others(me, others)
+        self.footprint.hear([signal for signal in others.values() if signal.guessed])
         for name, signal in others.items():
             if signal.alarms and signal.alarms != self._heard.get(name) and (signal.pause or name in self._heard):
                 if self.phase is Phase.CALM:
@@ -298,7 +321,7 @@ class Congestion:
         if phase is Phase.RETURNING and not self._has_room(now):
             self._bound_at = now
             return False
-        gateways = 1 + sum(signal.guessed for signal in self._others.values())
+        gateways = 1 + self._others.guessers
         # Once guesses stop, every run makes its calls one by one, and none of them may cost an exposed run its turn.
         seats = self._all_seats() if self._all_exposed() else 0
         return self._budgets.admit(scope.key, now, Spent().plus(tokens, output), seats / self.typical, gateways)
@@ -333,7 +356,7 @@ class Congestion:
         return max(0.0, min(left, max(self._hold_until - now, credit)))
 
     def others_may_be_overdrawn(self) -> bool:
-        return any(signal.overdrawn for signal in self._others.values())
+        return any(signal.overdrawn for signal in self._others.signals.values())
 
     def wake_at(self, now: float) -> float:
         """When the passing of time alone may next admit a guess."""
@@ -477,7 +500,8 @@ class Congestion:
 
     def _window(self) -> int:
         """The gateways that want more take turns at each further place. A large window grows by more than one."""
-        return self._base + (self._extra + self._sharers - 1 - self._rank) // self._sharers * max(1, self._base // 20)
+        rank, sharers = self._others.turn
+        return self._base + (self._extra + sharers - 1 - rank) // sharers * max(1, self._base // 20)
 
     def _limits_a_rate(self) -> bool:
         return self._stake > max(SHORT_PAUSE, self.typical)
@@ -486,14 +510,14 @@ class Congestion:
         return len(self._calls) - self._guesses + len(self._between)
 
     def _all_seats(self) -> int:
-        return self._seats() + sum(signal.seats for signal in self._others.values())
+        return self._seats() + self._others.seats
 
     def _seat(self, run: str) -> None:
         self._needing[run] += 1
         self._between.pop(run, None)
 
     def _all_exposed(self) -> int:
-        return len(self._exposed) + sum(signal.exposed for signal in self._others.values())
+        return len(self._exposed) + self._others.exposed
 
     def _expire(self, now: float) -> None:
         for runs, calls in (self._between, 1), (self._exposed, 3):

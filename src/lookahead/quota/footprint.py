@@ -8,9 +8,10 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_left
-from collections.abc import Hashable, Iterable
+from collections import Counter
+from collections.abc import Hashable, Sequence, Set
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from lookahead.quota.limit import LONGEST_CALL
 from lookahead.quota.rates import WINDOW
@@ -34,8 +35,19 @@ class Summary(NamedTuple):
     """What one gateway tells another of its guesses, while they may still count."""
 
     quiet: float  # The seconds for which it has had none in flight.
-    keys: tuple[int, ...]  # Those under which it has guesses in flight, or `Surplus`.
-    is_haunted: bool = False  # The provider may still be working on some that were hung up on.
+    surplus: tuple[int, ...]  # The keys under which it has guesses in flight, or `Surplus`.
+    haunted: bool = False  # The provider may still be working on some that were hung up on.
+
+
+class Word(Protocol):
+    """A message with the fields of a `Summary`."""
+
+    @property
+    def quiet(self) -> float: ...
+    @property
+    def surplus(self) -> tuple[int, ...]: ...
+    @property
+    def haunted(self) -> bool: ...
 
 
 @dataclass(slots=True)
@@ -51,9 +63,10 @@ class Footprint:
     def __init__(self) -> None:
         self.stake = 0.0  # The last `Retry-After`. Guesses are remembered for so long, and at least for a minute.
         self._flying: dict[Hashable, _Guess] = {}
+        self._unreached: Counter[int] = Counter()  # Those that no script has reached, by key.
         self._peaks: list[tuple[float, int]] = []  # When so many were in flight, and never since. The oldest is first.
         self._surplus = Surplus()
-        self._others: list[Summary] = []
+        self._others: Sequence[Word] = ()
         self._longest: dict[Scope, float] = {}  # Of the calls that were answered.
         self._guessed_at = -math.inf  # When the last guess ended.
         self._working_until = -math.inf  # When the guesses that were hung up on must have ended.
@@ -65,13 +78,21 @@ class Footprint:
 
     def sent(self, guess: Hashable, run: str, now: float, scope: Scope) -> None:
         self._flying[guess] = _Guess(run, scope, now)
+        self._unreached[scope.key] += 1
         while self._peaks and self._peaks[-1][1] <= len(self._flying):
             now = max(now, self._peaks.pop()[0])
         self._peaks.append((max(now, self._peaks[-1][0]) if self._peaks else now, len(self._flying)))
 
     def promoted(self, call: Hashable) -> None:
         if guess := self._flying.get(call):
+            self._uncount(guess)
             guess.is_reached = True
+
+    def _uncount(self, guess: _Guess) -> None:
+        if not guess.is_reached:
+            self._unreached[key := guess.scope.key] -= 1
+            if not self._unreached[key]:
+                self._unreached.pop(key)
 
     def used(self, run: str, now: float, credit: float, scope: Scope, is_in_flight: bool) -> None:
         """Note that a run has reached one of its guesses, `credit` seconds sooner than a plain run would have."""
@@ -87,6 +108,7 @@ class Footprint:
         """A guess that is refused after more than `least_work` seconds has had a place at the provider."""
         if (guess := self._flying.pop(call, None)) is None:
             return
+        self._uncount(guess)
         if not guess.is_refused or now - guess.at > least_work:
             self._guessed_at = max(self._guessed_at, now)
         if not (guess.is_reached or guess.is_refused):
@@ -116,8 +138,8 @@ class Footprint:
             self._guessed_at = max(self._guessed_at, now - quiet)
             self._surplus.recall(run, EVERY_KEY, now - quiet)
 
-    def hear(self, others: Iterable[Summary]) -> None:
-        self._others = list(others)
+    def hear(self, others: Sequence[Word]) -> None:
+        self._others = others
 
     # Readings.
 
@@ -144,7 +166,7 @@ class Footprint:
     def has_surplus(self, run: str, now: float, scope: Scope, pause: float) -> bool:
         """Tell whether guesses that have ended may have used up a limit that refuses this run for `pause` seconds."""
         self._forget(now)
-        keys = (key for other in self._others for key in other.keys)
+        keys = (key for other in self._others for key in other.surplus)
         return any(is_same_key(key, scope.key) for key in keys) or self._surplus.bears_on(run, scope.key, now, pause)
 
     def may_queue(self, since: float) -> bool:
@@ -156,14 +178,15 @@ class Footprint:
         return now - within < self._queued_until or self._is_haunted_by_others(now)
 
     def _is_haunted_by_others(self, now: float) -> bool:
-        return any(other.is_haunted and self.may_queue(now - other.quiet) for other in self._others)
+        return any(other.haunted and self.may_queue(now - other.quiet) for other in self._others)
 
     def summary(self, now: float) -> Summary | None:
         """Return what to say of this gateway's guesses, or None if none counts any more."""
         self._forget(now)
         if not self.is_marked:
             return None
-        keys = self._surplus.keys(now) | {guess.scope.key for guess in self._flying.values() if not guess.is_reached}
+        keys: Set[int] = self._unreached.keys()
+        keys = keys if len(keys) > _MOST_KEYS else keys | self._surplus.keys(now)
         quiet = 0.0 if self._flying else max(0.0, now - self._guessed_at)
         return Summary(quiet, tuple(keys) if len(keys) <= _MOST_KEYS else (EVERY_KEY,), now < self._working_until)
 

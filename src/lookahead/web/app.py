@@ -28,11 +28,12 @@ from lookahead.web.render import static
 from lookahead.web.sign_outs import SignOuts
 
 _LAST_SAVE_SECONDS = 0.5
+_KEEP_SECONDS = 75.0  # Each scrape of a gateway's metrics asks all the others, and should cost no handshake.
 
 
 def mounter(config: Config, gateway: Node) -> Callable[[web.Application, Desk], None]:
     def mount(app: web.Application, desk: Desk) -> None:
-        session = open_session(config, gateway)
+        session = open_session(config, gateway, _KEEP_SECONDS)
         fleet, history, search = Fleet(config, desk, session), History(desk.store), Search(desk.store)
         activity = Activity(desk, history, search, fleet)
         metrics = Metrics(desk, fleet, history, activity)

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import aiohttp
@@ -90,10 +91,13 @@ class Pool(NamedTuple):
 class Fleet:
     def __init__(self, config: Config, desk: Desk, session: aiohttp.ClientSession) -> None:
         self._config, self._desk, self._session = config, desk, session
+        self._config_text = b""
 
     async def nodes(self) -> list[NodeState]:
         with contextlib.suppress(UsageError, OSError):  # Runners may have been added or removed.
-            self._config = self._config._replace(nodes=load(self._config.path).nodes)
+            # Parsing the entries of 1,000 runners would hold up every call.
+            if (text := Path(self._config.path).read_bytes()) != self._config_text:
+                self._config, self._config_text = self._config._replace(nodes=load(self._config.path).nodes), text
         asked = [node for node in self._config.nodes if node.role not in CALLERS]
         healths = await survey(self._session, self._config, asked)
         heard = {node["name"]: node for node in self._desk.nodes()}

@@ -172,9 +172,10 @@ class Relays:
             if (asking := relay.questions.pop(message.question, None)) and not asking.done():
                 asking.set_result(message)
         elif type(message) is RelayBeat:
-            relay.beat, relay.silence = message, 0.0
+            before, relay.beat, relay.silence = relay.state, message, 0.0
             relay.channel.send(Throb())
-            self._call_roll()
+            if relay.state != before:
+                self._call_roll()
             for call in message.loose:
                 self.on_loose(relay, call)
             for token in message.tokens:
