@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from io import FileIO
 from pathlib import Path
@@ -20,7 +21,7 @@ from support.waiting import wait_until
 
 from lookahead import Client
 from lookahead.cluster import layout
-from lookahead.cluster.backup import Login, backup, restore
+from lookahead.cluster.backup import Login, backup, check_target, restore
 from lookahead.cluster.programs import postgres_folder
 from lookahead.core.api import Conflict
 from lookahead.core.config import load
@@ -198,8 +199,9 @@ def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again
         from urllib.request import Request, urlopen
         def pause(word):
             print(word, flush=True)
+            nap = 0.1
             while not os.path.exists(f"{sys.argv[1]}/{word}"):
-                time.sleep(0.1)
+                time.sleep(nap := 1.5 * nap)  # Each poll is saved, and a runner can make up for only 64 lost saves.
         pause("before")
         urlopen(Request(sys.argv[2], b"{}", {"Authorization": "Bearer outlives", "Content-Type": "application/json"}))
         pause("after")
@@ -228,6 +230,25 @@ def test_a_script_that_outlives_a_restore_leaves_no_side_effect_to_be_sent_again
         resumed = client.wait(client.resume("r").id)  # Its runner has sent the outcome again, so nothing is in doubt.
         assert (resumed.code, resumed.stdout) == (0, b"before\nafter\nadopted\n")
     assert len(scripts.sim.log("outlives")) == 1
+
+
+def test_a_restore_waits_for_the_commit_of_a_gateway_that_has_gone(replicas, tmp_path):
+    replicas.sql(Schema().program, store := replicas.new_database())
+    config = layout.create(tmp_path / "cluster", postgres=replicas.conninfo(store, "primary"))
+    replicas.sql("INSERT INTO gateways VALUES ('gateway1/1', 'live', 1, 0, '{}', '')", store)
+    gateway = psycopg.connect(config.conninfo(), application_name="gateway1/1", autocommit=True)
+    with pytest.raises(UsageError, match="stop every gateway"):
+        check_target(config, True)
+    with psycopg.connect(config.conninfo()) as disk, ThreadPoolExecutor() as pool:
+        disk.execute("SELECT pg_advisory_xact_lock(1)")
+        gateway.pgconn.send_query(b"SELECT pg_advisory_xact_lock(1)")
+        wait_until(lambda: replicas.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
+        gateway.close()
+        checking = pool.submit(check_target, config, True)
+        has_looked = "SELECT 1 FROM pg_stat_activity WHERE query ~ 'bool_and' AND pid <> pg_backend_pid()"
+        wait_until(lambda: checking.done() or replicas.sql(has_looked))
+        disk.commit()
+        checking.result()
 
 
 def test_a_settlement_waits_for_a_script_that_has_outlived_a_restore(replicas, scripts, tmp_path):

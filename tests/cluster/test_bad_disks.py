@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 from contextlib import closing
+from pathlib import Path
 
 import psutil
 import pytest
@@ -146,8 +147,9 @@ def test_a_full_disk_is_waited_for_only_if_it_is_ahead(replicas):
 
 def test_a_primary_whose_disk_hangs_gives_way_and_an_unreadable_disk_is_replaced(replicas):
     assert replicas.commit()
-    (hangs := replicas.data(name := replicas.primary()) / "it hangs").touch()
-    wait_until(lambda: "back at the gate: it is making no progress" in log_of(replicas, name), 120)
+    (hangs := Path(replicas.config.folder, "it hangs")).touch()  # Whichever leads, should a stall cause a failover.
+    gave_way = "back at the gate: it is making no progress"
+    [name, *_] = wait_until(lambda: [name for name in STORES if gave_way in log_of(replicas, name)], 120)
     replicas.kill(name)
     hangs.unlink()
     assert replicas.lost() == set()

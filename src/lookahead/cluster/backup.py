@@ -28,6 +28,7 @@ from lookahead.cluster import backup_objects, programs
 from lookahead.core import disk
 from lookahead.core.config import Config, Node
 from lookahead.core.errors import UsageError
+from lookahead.core.polling import holds_within
 from lookahead.store import memory, migrations, rollback, spares
 from lookahead.store.bucket import Bucket
 from lookahead.store.primary import Lane, Primary
@@ -93,6 +94,10 @@ _REFUSE = f"""
         RAISE 'the store has runs, which a restore would delete: add --replace to do so';
     END IF;
 """
+_ONLY_BUSY_SESSIONS = """
+    SELECT bool_and(state <> 'idle') FROM pg_stat_activity WHERE split_part(application_name, '/', 1) = ANY (%s)
+"""
+_LAST_STATEMENT_SECONDS = 60.0
 _BEFORE = f"""
 SET LOCAL client_min_messages = warning;
 CREATE TEMPORARY TABLE replaced (id text COLLATE "C", base int) ON COMMIT DROP;
@@ -319,11 +324,19 @@ def check(config: Config, path: Path) -> str | None:
 
 def check_target(config: Config, replace: bool) -> None:
     """Raise `UsageError` if the store would refuse a restore, before one has done its slow part."""
+    _await_last_statements(config)
     refusal = f"--command=DO $$ BEGIN {_REFUSE.format(replace=replace)} END $$"
     with _login(config, "read-write").start("psql", *_PSQL, refusal, stdout=subprocess.DEVNULL) as asking:
         _finish(asking)
     if not replace:
         asyncio.run(backup_objects.check_unused(config))
+
+
+def _await_last_statements(config: Config) -> None:
+    """A commit that waits for a disk outlives its gateway. One that is running has idle sessions too."""
+    names = [node.name for node in config.of_role("gateway")]
+    with suppress(psycopg.OperationalError), connect(config) as store:
+        holds_within(_LAST_STATEMENT_SECONDS, lambda: store.execute(_ONLY_BUSY_SESSIONS, [names]).fetchone() != (True,))
 
 
 def restore(config: Config, path: Path, replace: bool) -> None:
