@@ -326,5 +326,5 @@ def test_commands_that_never_prove_harmless_are_traced_ever_more_rarely():
 def test_a_deadline_that_a_command_keeps_by_the_clock_bounds_the_tracing(watcher):
     tracer = watcher.attach(10**6)
     source = "import subprocess; subprocess.run('dd if=/dev/zero of=/dev/null bs=1 count=300'.split(), timeout=1)"
-    subprocess.run([sys.executable, "-B", "-c", source], stderr=subprocess.DEVNULL)
-    assert report(tracer, True)[1] is None
+    done = subprocess.run([sys.executable, "-B", "-c", source], stderr=subprocess.DEVNULL)
+    assert (report(tracer, True)[1], done.returncode) == (None, 0)  # A real timeout would end the proof too.

@@ -43,7 +43,7 @@ class Parked(BaseException):
 
 @pytest.fixture(autouse=True)
 def stopped_clock(monkeypatch):
-    monkeypatch.setattr(turns, "monotonic", lambda: 0.0)
+    monkeypatch.setattr(turns.patience, "now", lambda: 0.0)
 
 
 def make_script(rng):
