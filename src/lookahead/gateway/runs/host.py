@@ -53,6 +53,7 @@ class _Owned:
         self.claim = claim
         self.attempt: Attempt | None = None
         self.runner: Runner | None = None  # Of its latest attempt that got one.
+        self.served_until = time.monotonic()  # Its last script has had no answer from the store since.
         self.successor: Runner | None = None  # That on which a tryout has passed, until the next attempt is placed.
         self.lost_row: Row | None = None  # For the timeline, unless the script of its last attempt turns out to live.
         self.task: asyncio.Task[None]
@@ -354,6 +355,8 @@ class Host:
                     self._fleet.prepare_standby(owned.runner, owned.claim.job, attempt.env)
                 pause = WARM_SECONDS / 2
             stopped = time.monotonic()
+            if runner := owned.runner:
+                owned.served_until = stopped - runner.silence * runner.channel.closed.done()
         finally:
             starting.cancel()
             attempt.stop()
@@ -410,8 +413,7 @@ class Host:
             record = Record() if is_fresh else await attempt.read_record()
             attempt.witness.resume_from(record.trail)
             await attempt.claims.take_seats(is_new=not record.trail)
-            lost = owned.runner if owned.runner and owned.runner.channel.closed.done() else None
-            if alive_on := await attempt.adopt(self._fleet, record, lost.silence if lost else 0.0):
+            if alive_on := await attempt.adopt(self._fleet, record, time.monotonic() - owned.served_until):
                 owned.runner = alive_on
                 self._admission.started(owned, attempt.witness.quotas)
                 return None
