@@ -55,6 +55,27 @@ async def test_a_takeover_fences_all_but_outcomes(a, b):
     assert not await b.rows("gone")
 
 
+async def test_many_gateways_are_deposed_and_freed_at_once_but_none_that_has_beaten_since(replicas, database, a, b):
+    async def rows():
+        members, _ = await b.members.beat(REPORT, {}, False)
+        return {member.boot: (member.state, member.held) for member in members if member.boot != "b"}
+
+    bids = {"model": Bid(0, 10, 100), "search": Bid(0, 4, 100)}
+    async with joined(replicas.conninfo(database), "c") as c, joined(replicas.conninfo(database), "d") as d:
+        for store in a, c, d, d:
+            await store.members.beat(REPORT, bids, False)
+        await a.queue.submit("run", JOB, {}, take=True)
+        await b.members.depose_all([("d", 2, False), ("c", 2, True), ("a", 2, False)])
+        keeps = {("a", 2): {"model": 3}, ("c", 2): {"model": 0, "search": 9}, ("d", 2): {"model": 0}}
+        await b.members.reclaim(keeps)
+        assert await rows() == {
+            "a": ("deposed", {"model": 3, "search": 4}),
+            "c": ("dead", {"search": 4}),
+            "d": ("live", {"model": 10, "search": 4}),
+        }
+        assert (await b.run("run")).state == "queued"
+
+
 async def test_a_gateway_that_beat_again_is_not_deposed_and_a_deposed_one_claims_nothing(a, b):
     await a.queue.submit("run", JOB, {}, take=True)
     await a.members.beat(REPORT, {}, False)

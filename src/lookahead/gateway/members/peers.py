@@ -5,9 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import random
 import time
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any, Protocol
 
@@ -256,13 +256,8 @@ class Peers:
             lost = [other for other in others if other.state != "live" and any(other.held.values())]
             self._watch.accounts = await self._audit.accounts(lost, self._longest_call)
             if orders := self._watch.judge(others, self._dead, now()):
-                # Every gateway has the same orders. Each begins with another, so a whole zone is deposed at once.
-                for order in sorted(orders, key=lambda order: (not isinstance(order, Depose), random.random())):
-                    await self._carry_out(order)
-                if any(isinstance(order, Depose) for order in orders):
-                    await self._members.wake_others()  # Or this one would claim most of those runs before they knew.
+                await self._carry_out(orders)
                 self._beaten.clear()  # A beat meanwhile may not show what has just been done.
-                self.hurry()
 
     async def leave(self, tenant: Tenant) -> None:
         """Give back all that is not in use. No call may start after this."""
@@ -296,12 +291,21 @@ class Peers:
             shares = [share for share in self.shares if share.pool.quota == quota]
             plan_quota(self.hub.gates[quota], limit, shares, self.weights, self._others, now(), self._failing)
 
-    async def _carry_out(self, order: Depose | Reclaim | Forget) -> None:
-        if isinstance(order, Depose):
-            log.warning("%s is %s: queueing its runs", order.boot, "dead" if order.dead else "silent")
-            await self._members.depose(*order)
-        elif isinstance(order, Reclaim):
-            log.info("freeing the share of %s that %s held, all but %d", order.pool, order.boot, order.keep)
-            await self._members.reclaim(*order)
-        else:
-            await self._members.forget(*order)
+    async def _carry_out(self, orders: Sequence[Depose | Reclaim | Forget]) -> None:
+        """All gateways have the same orders when the store is at its slowest, so a whole zone takes one statement."""
+        keeps: defaultdict[tuple[str, int], dict[str, int]] = defaultdict(dict)
+        if deposals := [order for order in orders if isinstance(order, Depose)]:
+            for boot, _, is_dead in deposals:
+                log.warning("%s is %s: queueing its runs", boot, "dead" if is_dead else "silent")
+            await self._members.depose_all(deposals)
+            await self._members.wake_others()  # Or this one would claim most of those runs before they knew.
+        for order in orders:
+            if isinstance(order, Reclaim):
+                log.info("freeing the share of %s that %s held, all but %d", order.pool, order.boot, order.keep)
+                keeps[order.boot, order.beat][order.pool] = order.keep
+            elif isinstance(order, Forget):
+                await self._members.forget(*order)
+        if keeps:
+            await self._members.reclaim(keeps)
+        if deposals:  # Slots come free for as long as lost calls end, and a beat for each would start the next round.
+            self.hurry()
