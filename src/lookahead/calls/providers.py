@@ -171,8 +171,10 @@ class Providers(Chores):
     def _pass_on(self, name: str, gate: Gate) -> None:
         theirs = {other: signals[name] for other, signals in self._others.items() if name in signals}
         gate.quota.congestion.hear(self._me, theirs, gate.now())
-        if theirs or gate.quota.is_short():
+        if gate.quota.is_short() or (theirs and gate.quota.has_guesses_out()):
             gate.stir()
+        elif theirs:
+            gate.spread_news()
 
     def call_off(self) -> None:
         """Hang up on every call whose slot that frees, if it can be sent again without the script's knowing."""

@@ -50,6 +50,7 @@ _SHAKEN_SECONDS = 10.0  # After a runner has vanished, the others of its zone ma
 _CROWD_SECONDS = 10.0  # On crowded cores, a runner is slow for so long before its neighbours count as any better.
 _REST_SECONDS = 1.0
 _CHOICES, _SAMPLE = 8, 32
+_MORE_CHOICES = 64  # Only if none of so many will do are all runners looked at.
 _FILLING_SECONDS = 20.0
 _PREPARING_VARIABLES = (*INSTALLER_VARIABLES, *READ_AT_START)  # A standby gets no others.
 _SHOWING_SECONDS = 1.5  # About how long a new script takes to show in its machine's load.
@@ -259,6 +260,9 @@ class Fleet:
             warm = [runner for runner in self.runners if runner.is_warm_for(resumed)]
             few += random.sample(warm, min(_CHOICES, len(warm)))
         open_ = [runner for runner in few if fits(runner) and (suspicions or not any(self._misgivings(runner)))]
+        if not (open_ or suspicions) and len(self.runners) > _MORE_CHOICES:
+            more = random.sample(self.runners, _MORE_CHOICES)
+            open_ = [runner for runner in more if fits(runner) and not any(self._misgivings(runner))]
         open_ = open_ or [runner for runner in self.runners if fits(runner)]
         if suspicions > 1:
             open_ = [runner for runner in open_ if not runner.expected_suspects]
