@@ -1,6 +1,7 @@
 """Fixtures that tests of every part may use."""
 
 import gc
+import os
 import signal
 from contextlib import ExitStack, closing
 
@@ -31,6 +32,15 @@ if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
     signal.signal(signal.SIGHUP, lambda *_: None)
 
 QUICK = dict.fromkeys(REAL_LATENCY, 0.05) | {"ask": 0.2}
+
+
+def pytest_configure(config):
+    """Linux may share busy cores equally between sessions. Each node and script has one, so each worker needs one too.
+
+    Otherwise all workers, with their simulators and mock servers, get as much as one script.
+    """
+    if hasattr(config, "workerinput") and os.getpgrp() != os.getpid():
+        os.setsid()
 
 
 def pytest_collection_finish():
