@@ -12,7 +12,7 @@ import pytest
 from support.tiers import tier_of
 
 _OWN_CLUSTERS = {"start_cluster", "own_cluster"}
-_FOLDERS_OF_OWN_CLUSTERS = {"bench", "cluster"}
+_FOLDERS_OF_LONG_TESTS = {"bench", "cluster", "frameworks", "install"}
 _ALONE, _FEW, _MANY = 1, 8, 60
 _LAST_CLUSTER = 0.6  # The share of the other tests that come before it. The rest fill the time until it has ended.
 
@@ -21,10 +21,10 @@ def batch_size(item):
     """A test may ask for a shared cluster as it runs, so its fixtures do not always show one."""
     if any(fixture[-1].scope == "module" for fixture in item._fixtureinfo.name2fixturedefs.values()):
         return _MANY
-    if tier_of(item) != "clusters":
-        return _FEW
-    has_own = item.path.parent.name in _FOLDERS_OF_OWN_CLUSTERS or _OWN_CLUSTERS.intersection(item.fixturenames)
-    return _ALONE if has_own else _MANY
+    is_long = item.path.parent.name in _FOLDERS_OF_LONG_TESTS or item.get_closest_marker("timeout")
+    if (is_long and tier_of(item) != "quick") or _OWN_CLUSTERS.intersection(item.fixturenames):
+        return _ALONE
+    return _MANY if tier_of(item) == "clusters" else _FEW
 
 
 def in_batches(items):
