@@ -79,4 +79,22 @@ The single failures of `test_last_moments` and `test_last_words` did not recur u
 ## Length
 
 On that crowded machine the tests took 533 minutes in all, or 33.3 for each of 16 workers, and the run took 34.7. So the tail is short, and no order would gain much. The longest test is under 1% of the sum.
-The suite now has 20 workers on a large machine, and mypy runs beside the other Pythons. Neither gain has been timed, and no test was shortened.
+The suite now has 20 workers on a large machine. That gain has not been timed, and no test was shortened.
+
+## Why failures came at the end
+
+CI then took 42 minutes, and refused two more hand-ins. In the second, four of five failures came in the last 6% of the tests.
+
+| Cause | How we knew | Now |
+|---|---|---|
+| Work stealing deals tests by count. Workers with short tests finish, and steal from the slowest folder, so at the end all start clusters at once. | By reading the scheduler. A cluster takes 22 CPU seconds and writes 400 MB to start. A 3% sample of the 7,200 other tests took 1.1 s each. | `tests/support/batches.py` spreads each folder over the run, and ends with local tests. Tests that share a cluster stay together, up to 60 at a time. |
+| Each worker that had run a fault test kept its cluster to the end. | An idle cluster takes 0.27 cores. With seven workers on five cores, they piled up until a test timed out that otherwise takes 38 s. | A cluster lasts for one file, as do the protocol tests' replicas. |
+| With Linux's autogroups, busy cores are shared between sessions. Each node and script has its own, while all workers, simulators and mock servers had one. | Beside eight busy sessions on one core, four processes got 3 to 4% each in one session, and 8.5% each in their own. A test that only computes took up to 240 s in that crowd, and takes about 10 s. | Each worker starts a session. |
+| A pause of a gateway made the others take over its runs, in a protocol test of something else. | One failure in about 1,100 tests of clients, faults, the protocol, pages, runners and relays, with three pauses a second. | Those gateways give no verdict on silence. The twelve tests of silence run as shipped. All 86 tests of those files pass with 483 pauses of up to 4 s. |
+| `stall.py` woke a process that the test had stopped during a pause. | By reading. It may be why `test_a_deposed_gateways_broken_connection_is_no_outcome` once failed, which did not recur. | It leaves that process stopped. |
+
+Smaller gains: the fault tests' clean-up ran `cluster ps` three times, at 0.5 CPU seconds each, and now reads the nodes' locks. mypy runs beside the tests.
+CI installs with uv, where pip took 100 s. It copies the files, since each new hard link from uv's cache would change their times under running tests.
+
+Not taken: Debian's optimised Python imports about 10% faster, but is another version than the one that the suite has run on.
+All temporary files in memory would end stalls of the disk, but the product treats such a file system differently.
