@@ -24,7 +24,7 @@ from typing import NamedTuple
 from lookahead.core.quotas import base_of
 from lookahead.gateway.members.peers import Peers
 from lookahead.gateway.members.shares import Share
-from lookahead.gateway.runs.feed import Feed, is_noticed, strain_of
+from lookahead.gateway.runs.feed import Feed, is_crowd, is_noticed, strain_of
 from lookahead.gateway.runs.places import Places
 from lookahead.gateway.runs.programs import Program, Programs
 from lookahead.quota.fairness import Owner
@@ -145,9 +145,11 @@ class Admission:
     def has_room(self, program: str, arriving: int) -> bool:
         """For one more run, beside so many submits that are under way."""
         known = self.programs[program]
-        swamped = (owner for share in self._peers.shares for owner, it in self._sure(share).items() if is_noticed(it))
-        fed = (owner for (_, owner), feed in self._feeds.items() if not feed.is_over(time.monotonic()))
-        if any(owner.program == program for owner in (*swamped, *fed)):
+        held = [owner for (_, owner), it in self._feeds.items() if it.has_held and not it.is_over(time.monotonic())]
+        for share in self._peers.shares:
+            if known.gain or is_crowd(sum(want.scripts for want in self._wants(share)), share.pool.total):
+                held += (owner for owner, strain in self._sure(share).items() if is_noticed(strain))
+        if any(owner.program == program for owner in held):
             return False
         return all(
             room.runs > arriving for quota, room in self._rooms(one_by_one=True).items() if known.may_need(quota)

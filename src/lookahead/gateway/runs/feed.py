@@ -28,11 +28,15 @@ def is_noticed(strain: float) -> bool:
     return strain >= _NOTICED
 
 
+def is_crowd(runs: int, slots: int) -> bool:
+    return runs >= max(_LEAST_CROWD, _CROWD * slots)
+
+
 class Feed:
     def __init__(self, line: Line, now: float) -> None:
         self._carried, self._most_queued = float(line.running), line.queued
         self._began = self._seen_at = self._strained_at = now
-        self._growing_until, self._has_held = -math.inf, False
+        self._growing_until, self.has_held = -math.inf, False
 
     def is_over(self, now: float) -> bool:
         return now > self._strained_at + _MEMORY_SECONDS
@@ -49,11 +53,11 @@ class Feed:
 
         `in_use` is the share that has calls in flight, of those slots that guesses may have.
         """
-        is_crowd = line.running >= max(_LEAST_CROWD, _CROWD * slots)
+        are_many = is_crowd(line.running, slots)
         # While ever more runs come than the quota can serve, they would wait under Python too.
-        if not (gains_its_wait or (is_crowd and self._seen_at < self._growing_until)):
-            return self._carried * (1 + _GAIN_WHEN_DUE) if is_crowd and self._has_held else None
-        self._has_held = True
+        if not (gains_its_wait or (are_many and self._seen_at < self._growing_until)):
+            return self._carried * (1 + _GAIN_WHEN_DUE) if are_many and self.has_held else None
+        self.has_held = True
         most = self._carried * (1 + GAIN_WHEN_BUSY * (1 - strain))
         # Slots idle if its runs do much other work, or have come to calls that nobody foresees.
         return most if in_use >= _IN_USE else max(most, 1 + self._carried * _IN_USE / max(0.01, in_use))
