@@ -63,3 +63,6 @@ These were mended:
 - `--force` did not give up a relay whose machine was gone, so its run could never be retried or deleted. The operator's word is now saved with the call.
 - A later release's kind of message, on a script's line, ended the attempt. It is now skipped.
 - A resume crashed, and so parked for good, if a thread had made a request and then waited outside any tool.
+
+A relay that woke and got a failure, or no answer, still let that settlement through. A park on a silent relay is now noted in the record, and the first settlement after that relay's return is refused.
+So is one during whose wait it returns. A relay that wakes, sends and dies before the settlement is taken for dead, as a runner is.

@@ -152,7 +152,7 @@ Gateways were at 2.1 to 2.5 cores under 15 offered, so their part of this load i
 | Neither | 0.3, 1.7, 2.9 | 0.3, **62.1, 67.6** | 0.7, **60.8, 67.9** | 8.4, 55.6, 66.2 | 0.3, 3.5, 7.2 |
 
 No run parked, but the load ended about when those waits did, so their outcome was not seen. Half of its calls are streams that go through relays, and a needed one that has begun waits 60 s for a silent relay.
-Runners chose relays in any zone, so the loss reached runs in all three. Since `c0b02458` they prefer their own zone's. That has not been measured.
+Runners chose relays in any zone, so the loss reached runs in all three. Since `c0b02458` they prefer their own zone's, which [ended those waits](a-lost-zone.md).
 
 ## With sessions at runners, on 70 machines
 
