@@ -3,20 +3,25 @@
 from __future__ import annotations
 
 import contextlib
+import operator
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 from lookahead.core.messages import Loose, Made, Part, Trail
 from lookahead.core.wire import fit, pack, record, unpack
 from lookahead.store.base import Kind, Row
+from lookahead.store.phrases import PHRASES
 
-_PLAIN, _DEFLATED = b"\x01", b"\x02"  # A row's first byte names its format.
-_WORTH_DEFLATING = range(1 << 8, 1 << 17)  # At 16 ms a megabyte, more would hold up its run and the others.
+_PLAIN, _DEFLATED, _PHRASED = b"\x01", b"\x02", b"\x04"  # A row's first byte names its format.
+_WORTH_DEFLATING = range(1 << 6, 1 << 17)  # At up to 40 ms a megabyte, more would hold up its run and the others.
+_LEVEL = 6  # A long stream then takes a quarter less than at level 1.
 _MOST_INFLATED = 1 << 20  # No release has deflated more. A row comes from a runner, which could make it say anything.
 _MOST_GROWTH = 64  # A row that would grow more than so many times is sealed as it is.
 _JOINED_BYTES = 96 << 10  # Of the data in a row of several parts, which is then still worth deflating.
+_MANY_CUTS = 8
 RUNNER_LOST = "its runner was lost or cut off"  # An `error` of a span.
 
 
@@ -94,23 +99,26 @@ class Mark(NamedTuple):
 
 def _encode(value: object) -> bytes:
     data = pack(value)
-    window = min(len(data).bit_length(), zlib.MAX_WBITS)  # Setting up a large one takes longer than a small row does.
-    if len(data) in _WORTH_DEFLATING and len(smaller := zlib.compress(data, 1, window)) < len(data):
-        return _DEFLATED + smaller
+    if len(data) in _WORTH_DEFLATING:
+        # Setting up a large window takes longer than a small row does.
+        window = min((len(PHRASES) + len(data)).bit_length(), zlib.MAX_WBITS)
+        deflater = zlib.compressobj(_LEVEL, zlib.DEFLATED, -window, window - 7, zdict=PHRASES)
+        if len(smaller := deflater.compress(data) + deflater.flush()) < len(data):
+            return _PHRASED + smaller
     return _PLAIN + data
 
 
 def _decode(data: bytes) -> Any:
-    form, body = data[:1], data[1:]
-    if form not in (_PLAIN, _DEFLATED):
+    if not data.startswith((_PLAIN, _DEFLATED, _PHRASED)):
         raise ValueError("this run was recorded by a newer version of lookahead: upgrade to read it")
-    return unpack(_inflate(body, _MOST_INFLATED) if form == _DEFLATED else body)
+    return unpack(data[1:] if data.startswith(_PLAIN) else _inflate(data, _MOST_INFLATED))
 
 
 def _inflate(data: bytes, most: int) -> bytes:
-    """Raises `ValueError` unless these are whole, and stand for at most so many bytes."""
+    """Raises `ValueError` unless a deflated row's data is whole, and stands for at most so many bytes."""
+    inflater = zlib.decompressobj(-zlib.MAX_WBITS, PHRASES) if data.startswith(_PHRASED) else zlib.decompressobj()
     with contextlib.suppress(zlib.error):
-        inflated = (inflater := zlib.decompressobj()).decompress(data, most)
+        inflated = inflater.decompress(data[1:], most)
         if inflater.eof:
             return inflated
     raise ValueError("a row of this run's record is damaged")
@@ -118,9 +126,9 @@ def _inflate(data: bytes, most: int) -> bytes:
 
 def inflated(row: Row) -> Row:
     """Return an equal row that is not compressed by itself, so that it can be compressed together with others."""
-    if row.kind != Kind.OUTPUT and row.data.startswith(_DEFLATED):
+    if row.kind != Kind.OUTPUT and row.data.startswith((_DEFLATED, _PHRASED)):
         with contextlib.suppress(ValueError):
-            return row._replace(data=_PLAIN + _inflate(row.data[1:], min(_MOST_GROWTH * len(row.data), _MOST_INFLATED)))
+            return row._replace(data=_PLAIN + _inflate(row.data, min(_MOST_GROWTH * len(row.data), _MOST_INFLATED)))
     return row
 
 
@@ -156,11 +164,24 @@ def result_rows(parts: Sequence[Part], mark: Mark | None = None, span: Span | No
 
 
 def _row_of(parts: Sequence[Part], kind: Kind, mark: Mark | None, span: Span | None) -> Row:
-    *before, part = parts
+    *before, part = map(_with_sizes, parts)
     more: dict[str, object] = {"span": tuple(span[1:])} if span else {}
     if before:
         more["before"] = [earlier[2:] for earlier in before]
     return Row(kind, part.key, part.number, _encode((mark and tuple(mark), *part[2:], *([more] if more else ()))))
+
+
+def _with_sizes(part: Part) -> Part:
+    """Put a one-tuple of the chunks' sizes in the place of many cuts. Sizes repeat, and so can be compressed."""
+    if len(part.cuts) < _MANY_CUTS:
+        return part
+    sizes: Any = tuple(map(operator.sub, part.cuts, (0, *part.cuts)))
+    return part._replace(cuts=(sizes,))
+
+
+def _with_cuts(part: Part) -> Part:
+    sizes: Any = part.cuts and part.cuts[0]
+    return part._replace(cuts=tuple(accumulate(sizes))) if sizes and not isinstance(sizes, int) else part
 
 
 def trail_row(trail: Trail) -> Row:
@@ -244,7 +265,7 @@ class Record:
         if "span" in more:
             self._kept_spans.append(fit(Span, (row.key, *more["span"])))
         for number in range(len(parts), row.number + 1):
-            parts.append(fit(Part, (row.key, number, *joined[number - first])))
+            parts.append(_with_cuts(fit(Part, (row.key, number, *joined[number - first]))))
         self.parts[row.key] = parts
         if mark:  # Two gateways may each have saved the start.
             mark = fit(Mark, mark)
