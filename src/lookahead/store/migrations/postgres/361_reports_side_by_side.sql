@@ -1,6 +1,16 @@
 -- Reports of usage take no lock that all gateways share. Each takes its rows in one order, and the sums that other
 -- gateways add to come last. See journal/lock-queues.md.
 
+-- Most tries are listed here for a moment, and as JSON a row would take 200 bytes more of the log.
+ALTER TABLE open_tries
+    ADD team text COLLATE "C", ADD day date, ADD script text COLLATE "C", ADD model text COLLATE "C",
+    ADD calls bigint, ADD tokens bigint, ADD output_tokens bigint, ADD early_tokens bigint, ADD unpriced_tokens bigint,
+    ADD cost float8, ADD estimated_tokens bigint;
+UPDATE open_tries SET
+    (team, day, script, model, calls, tokens, output_tokens, early_tokens, unpriced_tokens, cost, estimated_tokens)
+    = (SELECT * FROM jsonb_populate_record(NULL::usage, charge));
+ALTER TABLE open_tries DROP charge;
+
 -- As before, but two gateways that charge for one try meet at its row. One may still list a try as open while the other
 -- charges it, so a try in both tables counts as charged.
 CREATE OR REPLACE FUNCTION news_in(used jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -10,9 +20,9 @@ DECLARE
     news jsonb[] := ARRAY(SELECT one FROM jsonb_array_elements(used) one WHERE NOT one ?| '{open,ended,try}');
 BEGIN
     INSERT INTO open_tries
-    SELECT one ->> 'open', one ->> 'boot',
-        one - '{open,boot}'::text[] || jsonb_build_object('day', (now() AT TIME ZONE 'UTC')::date)
-    FROM jsonb_array_elements(used) one
+    SELECT one ->> 'open', boot, team, (now() AT TIME ZONE 'UTC')::date, script, model,
+        calls, tokens, output_tokens, early_tokens, unpriced_tokens, cost, estimated_tokens
+    FROM jsonb_array_elements(used) one, jsonb_populate_record(NULL::open_tries, one)
     WHERE one ? 'open' AND (SELECT true FROM charged_tries WHERE name = one ->> 'open') IS NULL
     ORDER BY 1 ON CONFLICT DO NOTHING;
     DELETE FROM open_tries WHERE name = ANY (ARRAY(
