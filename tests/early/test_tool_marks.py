@@ -149,6 +149,27 @@ def test_an_early_outcome_is_not_taken_once_its_file_has_changed(provider, scrip
 
 
 @pytest.mark.parametrize(
+    ("shell", "look", "is_taken"),
+    [("sh", "true", True), ("bash", "true", True), ("bash", "test -d $OLDPWD", False), ("sh", "stat $OLDPWD", False)],
+)
+def test_a_shells_start_does_not_tie_it_to_the_folders_that_it_has_left(provider, shell, look, is_taken):
+    provider.awaits = lambda: "done" in provider.prompts()
+    line = f"{look} > /dev/null; echo done; cut -d' ' -f6 /proc/self/stat"
+    source = f"""
+        import subprocess
+        for name in "PWD", "OLDPWD":
+            os.mkdir(name)
+            os.environ[name] = os.path.abspath(name)
+        ask("first")
+        open("PWD/new", "w").close(), open("OLDPWD/new", "w").close()
+        text, session = subprocess.check_output([{shell!r}, "-c", {line!r}], text=True).split()
+        ask(text)
+        print(int(session) != os.getsid(0))
+    """
+    assert provider.run(source, [f"--prefetch=command {shell} *"]).stdout == f"{is_taken}\n"
+
+
+@pytest.mark.parametrize(
     "line",
     [
         *["echo x >> log", "mkdir made", "rm kept", "mv kept log", "touch kept", "kill -USR1 $0", "cat", "mktemp"],

@@ -66,6 +66,7 @@ _AT_EMPTY_PATH, _WORKING_FOLDER, _PR_SET_CHILD_SUBREAPER = 0x1000, -100, 36
 _STREAMS = b"/dev/stdin", b"/dev/stdout", b"/dev/stderr"
 _DESCRIPTOR = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
 _UNSTAMPED = b"/proc/", b"/sys/", b"/dev/fd/", *_STREAMS
+_CHECKED_BY = {"PWD": (b"bash", b"dash"), "OLDPWD": (b"bash",)}  # These shells see at their start if it names a folder.
 _TICK = 15_000_000  # Nanoseconds. A file's time comes from a coarse clock.
 _DNS_PORT, _LONGEST_PATH = 53, 4096
 
@@ -132,6 +133,9 @@ class Supervisor:
     def looks_at(self, path: bytes, is_listing: bool) -> None:
         """The command is about to learn something of this path."""
 
+    def starts(self) -> None:
+        """The thread that asks is about to become another program."""
+
     def changes(self, path: bytes, new_mode: int | None = None) -> int:
         """The command is about to change this path, or with `new_mode` to make it. Return an error for it, or 0."""
         return 0
@@ -193,8 +197,10 @@ class Supervisor:
             return self._open(self._path(args, *where), args[flags], args[flags + 1])
         if name in _LOOKS:
             self.looks_at(path := self._path(args, *_LOOKS[name]), name.startswith("getdents"))
-            if name.startswith("exec") and _mode(path) & (stat.S_ISUID | stat.S_ISGID):
-                raise Refused  # Under a filter it would not get its rights.
+            if name.startswith("exec"):
+                if _mode(path) & (stat.S_ISUID | stat.S_ISGID):
+                    raise Refused  # Under a filter it would not get its rights.
+                self.starts()
         elif name in _CHANGES:
             mode = {"mkdir": args[1], "mkdirat": args[2]}.get(name)
             return max(self.changes(self._path(args, *where), mode) for where in _CHANGES[name])
@@ -265,6 +271,7 @@ class Reader(Supervisor):
         self._passages = [
             os.path.join(path, b"") for path in (os.path.realpath(os.fsencode(run.cwd)), *self._temporary)
         ]
+        self._unchecked: set[tuple[int, str]] = set()  # By thread: the variables that a new shell has yet to check.
         self._made: set[bytes] = set()  # At the top of the temporary folders.
         self._changed: set[bytes] = set()  # Those, and what it has put in them.
 
@@ -287,6 +294,7 @@ class Reader(Supervisor):
         # Shells and interpreters look at the folders above them, in which unrelated files come and go.
         folder = os.path.join(os.path.normpath(path), b"")
         is_passage = not (is_listing or path.endswith(b"/..")) and any(one.startswith(folder) for one in self._passages)
+        is_passage |= not is_listing and self._is_shells_check(path)
         if path in self._looks and self._looks[path][0] <= is_passage:
             return
         found = looks.stamp(path, is_passage)
@@ -294,6 +302,18 @@ class Reader(Supervisor):
             if (left := changed + (_TICK if changed % 10**9 else 2 * 10**9) - time.time_ns()) > 0:
                 time.sleep(min(left / 1e9, 2))
         self._looks[path] = is_passage, found
+
+    def starts(self) -> None:
+        self._unchecked.update((self._thread, name) for name in _CHECKED_BY)
+
+    def _is_shells_check(self, path: bytes) -> bool:
+        """Tell whether a new shell is checking a folder that its variables name, which may be no longer its own."""
+        for name, shells in _CHECKED_BY.items():
+            if (self._thread, name) in self._unchecked and path == os.fsencode(self._run.env.get(name, "")):
+                self._unchecked.remove((self._thread, name))
+                if os.path.basename(os.readlink(b"/proc/%d/exe" % self._thread)) in shells:
+                    return True
+        return False
 
     def changes(self, path: bytes, new_mode: int | None = None) -> int:
         """A temporary file of its own is private from the start, as by `mktemp`. A lock or a cache has a known name."""
