@@ -72,6 +72,19 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
             restore()
         restore(re.search(r"restore (\S+) with --backup-only", str(refusal.value))[1], "--backup-only")
         assert runs() == everything
+        assert "is damaged" not in (cluster.dir / "logs/archive1.log").read_text()
+        assert not asyncio.run(chain_check.is_sound(damaged, programs.postgres_folder()))
+
+
+def test_after_a_restore_the_archive_repairs_a_batch_and_is_not_trusted_if_behind_or_damaged(scripts, tmp_path):
+    with running_cluster(tmp_path / "cluster", "--gateways=1", "--runners=1") as cluster:
+        client, file, script = Client(cluster.config), tmp_path / "store.backup", scripts.write("print('done')")
+        config, chains = client.config, Chains(client.config.node("archive1"))
+        client.wait_batch(client.submit_batch(script, [], each=["c"], name="nightly"))
+        client.run(script, run_id="later")
+        cluster.command("backup", file)
+        cluster.command("stop", "gateway1")
+        cluster.command("restore", "--replace", file, "--backup-only")
 
         with primary(config) as store:  # As a page of zeros does on every replica, once it is written to.
             rows = store.execute("DELETE FROM lookahead.batch_rows RETURNING *").fetchall()
@@ -86,7 +99,6 @@ def test_each_wrong_source_is_refused_or_can_be_undone(scripts, tmp_path):
         with pytest.raises(AssertionError, match="the store has more of later than the archive"):
             cluster.command("restore", "--replace")
         assert "is damaged" not in (cluster.dir / "logs/archive1.log").read_text()
-        assert not asyncio.run(chain_check.is_sound(damaged, programs.postgres_folder()))
         with (newest := chains.newest_first()[0]).base.open("ab") as base:
             base.write(b"damage")
         cluster.command("start", "archive1")
