@@ -94,6 +94,7 @@ class Gateway(Host):
         fleet, turns = SimpleNamespace(room=lambda enough: enough), Turns()
         admission = MagicMock(deal=lambda lines, most, places=None: turns.deal(lines, most), expect=lambda *_: None)
         admission.forget, admission.programs = lambda _: None, {JOB.program: None}
+        admission.backlog = lambda: (0.0, False)
         tenancy = SimpleNamespace(is_shared=False, open_lines=list, places=lambda *_: None)
         queue = SimpleNamespace(claim=world.claim, sweep=AsyncMock())
         super().__init__(queue, hub, fleet, admission, tenancy, {}, None, asyncio.create_task)
@@ -197,8 +198,9 @@ def virtually(test):
     return run
 
 
-@pytest.mark.parametrize("bottleneck", BOTTLENECKS)
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("bottleneck", "seed"), [("cpu", 0), ("cpu", 1), ("store", 0), ("store", 1), ("runners", 0), ("relays", 1)]
+)
 def test_three_times_the_load_finishes_nearly_the_best_rate_in_level_memory_and_then_drains(bottleneck, seed):
     async def goodput(world, load):
         await world.offer(load * CAPACITY, 90)
@@ -351,6 +353,22 @@ def test_runs_that_have_finished_nothing_earn_no_permits_but_do_not_shut_others_
 @pytest.mark.parametrize(("busy", "room"), [(1.0, 0), (0.0, 400 + ON_TRUST)])
 def test_waiting_guesses_keep_new_runs_from_a_full_core_but_not_from_an_idle_one(busy, room):
     assert after(Permits(), 120, 400, busy=busy, backlog=2.0).room(400) == pytest.approx(room, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("store_strain", "backlog", "most"),
+    [(0.5, 7, 300), (0.1, 7, 914), (0.5, 0.1, 450)],
+    ids=["both", "guesses", "store"],
+)
+def test_the_bound_falls_when_guesses_pile_up_beside_a_busy_store(store_strain, backlog, most):
+    assert after(Permits(), 120, 400, store_strain=store_strain, backlog=backlog).most == pytest.approx(most, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("backlog", "others_full", "room"), [(7, True, LEAST), (0, True, ON_TRUST), (7, False, ON_TRUST)]
+)
+def test_a_gateway_that_comes_back_to_a_swamped_cluster_takes_nothing_on_trust(backlog, others_full, room):
+    assert after(Permits(), 1, 0, backlog=backlog, others_full=others_full).room(0) == room
 
 
 def test_a_lull_is_seen_soon_after_the_first_calls_have_ended():

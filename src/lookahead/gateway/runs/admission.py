@@ -176,6 +176,13 @@ class Admission:
 
         return self._turns.deal(lines, most, admit, weights, places.take if places else lambda _: True)
 
+    def backlog(self) -> tuple[float, bool]:
+        """Return the guesses that wait for each call in flight, and whether most other gateways have no permit left."""
+        wants = [want for share in self._peers.shares if share.pool.kind == "slots" for want in self._wants(share)]
+        waiting = sum(want.guesses - want.seats - want.guessing for want in wants)
+        rooms = [it.report.room for it in self._peers.members if it.state == "live" and it.boot != self._boot]
+        return waiting / max(1, sum(want.busy for want in wants)), 2 * rooms.count(0) > len(rooms)
+
     def _note_landing(self, lines: Sequence[Line]) -> None:
         """Tell each quota whose guesses cannot be taken back of the batches that may be about to fill it."""
         for pool in (share.pool for share in self._peers.shares):

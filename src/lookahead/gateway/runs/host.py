@@ -37,7 +37,6 @@ RECONCILE_SECONDS = 5.0
 STANDBY_AFTER_SECONDS = 3.0  # A shorter run is not worth warming another runner for.
 _CLAIM_PAGE = 200
 _LONG_QUEUE = 8  # For each gateway.
-_FULL_SHARE = 0.75  # The rest of a full share is empty seats and the reserve.
 _HELD_BACK_SECONDS = 0.1  # Between looks at a queue whose runs the quotas cannot feed.
 _NEWCOMER_SECONDS = 1.0  # Between runs that are claimed with no permit.
 _CLAIM_DUTY = 0.25  # With a very long queue, looking at it takes at most this share of the time.
@@ -116,11 +115,8 @@ class Host:
     def save_wait(self) -> float:
         return self._hub.saver.oldest_wait()
 
-    def backlog(self) -> float:
-        """Return how many guesses wait for a quota whose slots are in use, for each call in flight."""
-        demands = [(gate.demand(), gate.quota.limit.slots) for gate in self._hub.gates.values()]
-        waiting = sum(it.guesses_waiting for it, slots in demands if slots and it.busy >= _FULL_SHARE * slots)
-        return waiting / max(1, sum(it.busy for it, _ in demands))
+    def backlog(self) -> tuple[float, bool]:
+        return self._admission.backlog()
 
     def ration_guesses(self) -> None:
         """Let only as many runs guess as have a permit. The newest runs of the teams with the most go without."""

@@ -1,9 +1,9 @@
 """How many runs may be live at one node, and how many of those may guess. It has no clock and does no I/O.
 
 A run shows its cost only as its calls end, long after it was let in. So the bound rests on the runs that the node has
-been *carrying*, and rises only while they finish calls at their usual pace. Whatever can fall behind reports its
-*strain*: how long work waits for it, where 1 is as long as work should ever wait. journal/overload-only-queues.md has
-the figures.
+been *carrying*, and rises only while they finish calls at their usual pace. Every part of a call's path reports its
+*strain*: how long work waits for it, where 1 is as long as work should ever wait. The worst one sets the bound.
+journal/overload-only-queues.md has the figures.
 """
 
 from __future__ import annotations
@@ -26,6 +26,8 @@ _SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may g
 _AT_EASE = 0.5  # A strain.
 _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
 _MOST_STORE_STRAIN = 1.5  # A failover says nothing about the load, and must not be remembered for long.
+_BUSY_STORE = 0.3  # A strain. The store does not say how busy it is, but its saves take this long only when it is.
+_CROWDING_FROM, _MOST_BACKLOG = 0.6, 2.0  # A backlog costs nothing while all nodes are less busy than that.
 _PACE_SECONDS, _USUAL_SECONDS = 2.0, 60.0
 _LULL = 0.75  # Of the usual pace.
 _MOSTLY = 0.8  # Of the live runs. Taking over a lost gateway's does not come to that.
@@ -43,8 +45,9 @@ class Reading(NamedTuple):
     busy: float = 0.0  # These two are as in `Effort`, for the worst of this gateway, the runners and the relays.
     strain: float = 0.0
     store_strain: float = 0.0
-    backlog: float = 0.0  # The guesses that wait for a full quota, for each call in flight.
+    backlog: float = 0.0  # The guesses that wait at all gateways, for each call in flight.
     programs: Mapping[str, int] = {}  # The live runs of each.
+    others_full: bool = False  # Most other gateways have no permit left.
 
 
 def towards(old: float, new: float, steps: float) -> float:
@@ -55,7 +58,7 @@ class Permits:
     def __init__(self) -> None:
         self.most: float = LEAST  # Live runs.
         self.strain = 0.0
-        self._busy = self._backlog = self._wariness = self._carried = self._pace = 0.0
+        self._busy = self._crowding = self._wariness = self._carried = self._pace = 0.0
         self._usual_pace = _FIRST_PACE
         self._usual_programs: Counter[str] = Counter()  # The runs that last kept that pace.
         self._others_for = 0.0  # The seconds for which nearly all live runs have been others than those.
@@ -65,17 +68,22 @@ class Permits:
         seconds, runs = reading.seconds, reading.runs
         strain = min(_SHED_ALL, max(reading.strain, min(_MOST_STORE_STRAIN, reading.store_strain)))
         self.strain = towards(self.strain, strain, seconds / self._memory(self.strain, strain))
-        self._busy = towards(self._busy, reading.busy, seconds / self._memory(self._busy, reading.busy))
-        self._wariness = max(min(1.0, self.strain), towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
+        busy = max(reading.busy, min(1.0, _FULL_CORE * reading.store_strain / _BUSY_STORE))
+        self._busy = towards(self._busy, busy, seconds / self._memory(self._busy, busy))
+        # Guesses that wait, for whatever reason, show that further runs would only add to the cost of a busy node.
+        fullness = min(1.0, max(0.0, (self._busy - _CROWDING_FROM) / (_FULL_CORE - _CROWDING_FROM)))
+        crowding = fullness * min(_MOST_BACKLOG, reading.backlog)
+        self._crowding = towards(self._crowding, crowding, seconds / self._memory(self._crowding, crowding))
+        worst = max(self.strain, self._crowding)
+        self._wariness = max(min(1.0, worst), towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
         is_lull = self._note_pace(reading)
         shown = max(seconds / CARRYING_SECONDS, reading.finished / (_CALLS_TO_SHOW * max(1, runs)))
         self._carried = towards(self._carried, runs, shown)
-        self._backlog = towards(self._backlog, min(1.0, reading.backlog), seconds / _FADING_SECONDS)
         idle = max(0.0, 1 - self._busy / _FULL_CORE)
-        # With a backlog, further runs would finish nothing more. They get only time that the node has no use for.
-        gain = min(1.0, max(GAIN_WHEN_BUSY * (1 - self._backlog), 2 * idle)) if self.strain < 1 else GAIN_WHEN_BUSY
-        on_trust = ON_TRUST * idle * (1 - self._wariness)
-        most = self._carried * (1 + gain * (1 - self.strain)) + on_trust
+        gain = min(1.0, max(GAIN_WHEN_BUSY, 2 * idle)) if worst < 1 else GAIN_WHEN_BUSY
+        # A gateway that has just come back is idle, whatever keeps the others full.
+        on_trust = ON_TRUST * idle * (1 - max(self._wariness, reading.others_full * min(1.0, reading.backlog)))
+        most = self._carried * (1 + gain * (1 - worst)) + on_trust
         if reading.store_strain >= 1:
             most = min(most, self.most)
         elif is_lull:

@@ -19,6 +19,7 @@ from lookahead.store.turns import Line
 STAY_SECONDS = 120.0  # A request that waited much longer could outlive its signature.
 _LOOK_SECONDS = 0.25
 _FEW = 5  # A team with fewer runs going may have a place that a runner reports, even at a busy gateway.
+_SMALL = 1 / 6  # So may one with less than this share of the teams' mean.
 _ALL = 1 << 30
 
 
@@ -58,7 +59,8 @@ class Tenancy:
         for runner in self._fleet.runners:
             own[runner.identity.team] += 0 if runner.takes_all else runner.room
         likely = min(capacity - own.total() - sum(line.running for line in lines), spare(_ALL) * gateways)
-        free = min(self._fleet.room(_ALL) - own.total(), max(_FEW, likely))
+        few = max(_FEW, int(_SMALL * sum(line.running for line in lines) / max(1, len({it.team for it in lines}))))
+        free = min(self._fleet.room(_ALL) - own.total(), max(few, likely))
         return Places(lines, self.accounts.weights, free, gateways, own)
 
     async def send_back(self, attempts: Callable[[], list[Attempt]]) -> None:
