@@ -8,8 +8,8 @@ or agents. Those messages are then played through runners' real sessions, at one
 
 Sessions are costly too, so each played run has `--echoes`, which repeat to the gateway what its session has said. The
 defaults give about 10,000 scripts an hour. What each node takes with no runs, for its links and timers, is given apart.
-Each run is submitted and followed by the real client, and all links have TLS. The live runs
-are spread evenly over the recording. A call's added time includes any lateness of this process.
+Each run is submitted and followed by the real client, and all links have TLS. The live runs are spread evenly over
+the recording. A call's added time includes any lateness of this process.
 
 Unless `--first-runs` is given, the gateway has already heard the ends of a few runs of each program.
 """
