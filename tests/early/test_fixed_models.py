@@ -159,7 +159,7 @@ def test_the_run_notes_what_the_declaration_would_have_spared(provider, other, s
         provider.answer = lambda request: {"text": f"a long answer to {request.prompt[:2]}"}
         provider.awaits = lambda: last.log
         end = f"        tool(prefetch=True, quota='model', reads=())(post)('/generate', {{}}, url={last.url!r})"
-        outcome = provider.run(loop_with_webhook(other, is_chain, "ask('first')").rstrip(" ") + end)
+        outcome = provider.run(loop_with_webhook(other, is_chain, "last = ask('first')").rstrip(" ") + end)
     assert outcome.code == 0, outcome.stderr
     monkeypatch.setenv("LOOKAHEAD_STATE", str(scripts.state))
     assert list(Client().list(1)[0].ending.notes["unfixed"]) == [provider.url[7:]] * (not is_chain)
