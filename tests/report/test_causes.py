@@ -121,4 +121,5 @@ def test_a_tool_that_is_not_closed_is_blamed_and_not_the_last_request(scripts):
     listed = json.loads(scripts.cli("explain", "--json").stdout)["findings"]
     [stop] = [found for found in listed if found["kind"] == "stop" and found["line"]]
     assert stop["line"] == "script.py:9" and "more than its arguments" in stop["what"]
-    assert not any("--prefetch" in found["remedy"] for found in listed)
+    # A stall of the machine may add a finding of time spent in no call, with advice of its own.
+    assert not any("--prefetch" in found["remedy"] for found in listed if found["kind"] != "unseen")

@@ -66,4 +66,5 @@ def test_explain_counts_calls_that_ran_in_order_without_http(attempts):
     attempts.finish("--sequential")
     report = json.loads(attempts.cli("explain", "r", "--json").stdout)
     assert (report["calls"], report["early"]) == (3, 0)
-    assert "3 calls" in report["findings"][0]["what"]
+    [stop] = [found for found in report["findings"] if found["kind"] == "stop"]  # A stall may add a dearer one.
+    assert "3 calls" in stop["what"]
