@@ -52,11 +52,10 @@ async def test_followers_of_runs_hosted_elsewhere_share_their_reads(replicas, da
         polling = tasks.create_task(followers.poll())
         await save([printed(run, 1, b"b") for run in runs], b"ab")
         await save([printed(run, 2, b"cd") for run in runs], b"abcd")
-        alone.clear()
         await save([printed(run, 0, b"e", stream=2) for run in runs], b"abcd", b"e")
-        assert not alone
+        assert sorted(alone) == runs, "only as each began"
 
-        await save([printed(run, 3, b"d, overlapping") for run in runs], text := b"abcd, overlapping", b"e")
+        await save([printed(run, 3, b"d, over", b"lapping") for run in runs], text := b"abcd, overlapping", b"e")
         await save([printed(run, len(text), *[b"x"] * 200) for run in runs], text + b"x" * 200, b"e")
         await host.write([Batch(run, 1, (), ending=Ending(0, None, {})) for run in runs])
         await asyncio.gather(*following)

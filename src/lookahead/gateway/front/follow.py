@@ -126,11 +126,11 @@ class Followers:
         followers, readers = [], []
         for run in runs:
             for follower in self._followers.get(run, ()):
-                if follower.stale or follower.base is None or run not in seen:
+                if follower.stale or run not in seen or follower.base != seen[run].base:
                     follower.look_again()
                 else:
                     followers.append((follower, zip(follower.sent.copy(), seen[run].output, strict=True)))
-                    readers.append((run, follower.base, follower.sent.copy()))
+                    readers.append((run, seen[run].base, follower.sent.copy()))
         found = await self._store.more_output(readers) if readers else []
         for (follower, streams), pieces in zip(followers, found, strict=True):
             follower.add(pieces)
@@ -138,7 +138,7 @@ class Followers:
             lasts = {
                 (stream, last) for stream, (sent, last) in enumerate(streams, 1) if last is not None and last >= sent
             }
-            if not (pieces and lasts <= starts):
+            if not lasts <= starts:
                 follower.look_again()
 
     def _saved(self, batch: Batch) -> None:

@@ -7,12 +7,12 @@ SELECT * FROM (
     UNION ALL SELECT 3, * FROM records_3 UNION ALL SELECT 4, * FROM records_4
 ) shelved (shelf) WHERE kind = 4;
 
--- Each of these runs' state and epoch, and where its last pieces of output begin.
+-- Each of these runs' state and epoch, where its last pieces of output begin, and its base.
 CREATE FUNCTION glance(names text[])
-RETURNS TABLE (name text, its_state text, its_epoch int, its_last_out bigint, its_last_err bigint)
+RETURNS TABLE (name text, its_state text, its_epoch int, its_last_out bigint, its_last_err bigint, its_base int)
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN QUERY SELECT id, state, epoch, last_out, last_err
+    RETURN QUERY SELECT id, state, epoch, last_out, last_err, base
     FROM runs LEFT JOIN LATERAL (SELECT last_out, last_err FROM sizes WHERE run = id OFFSET 0) size ON true
     WHERE id = ANY (names);
 END $$;
