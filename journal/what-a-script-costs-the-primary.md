@@ -8,9 +8,16 @@ After a failover it never recovered: saves took 0.5 to 2 s, and clients heard of
 `benchmarks/gateway_cpu.py --live 14 --runners 500`, with a shelf open, sealing on, and `pg_stat_statements` and `pg_walinspect` loaded. One real gateway stands for 24.
 These are single runs on four cores of a machine whose load was 100 to 220, and other changes came between them.
 
-| For one script | Before, at 5,600 an hour | After, at AFTER_RATE an hour |
+| For one script | Before, at 5,600 an hour | After, at 4,500 an hour |
 |---|---|---|
-AFTER_TABLE
+| The primary's CPU | 0.171 s | 0.096 s |
+| Of that, with no runs. It is about 35 ms a second, mostly the leader's and the store node's, so 24 gateways share it. | 0.022 s | 0.030 s |
+| Transactions that write | 113 | 56 |
+| Of those, saves | 87 | 40 |
+| Log | 493 KB | 387 KB |
+| Of that, saves | 397 KB | 294 KB |
+| Reports of usage | 43 KB | 31 KB |
+| Sealing, of the 0.6 and 0.9 runs that ended for each script's worth of calls | 25 KB | 41 KB |
 
 By `perf`, only a third of a save's CPU is in its function. The rest is the commit, the sync, TLS and waking the senders of the log. So the number of commits decides.
 
@@ -67,7 +74,7 @@ One that fails, or meets a lock for 20 ms, goes again alone. With 1 s added to e
 
 ## What stands in the way
 - **The log.** A script has 360 rows, and each costs about 270 bytes beside its data: its key twice, headers, the cipher's 30, and page splits. That is 100 KB. Its sealed object adds 45 to 60 KB
-  unless there is a bucket, and its open tries 27 KB. Reaching 300 KB needs fewer rows, which means holding the trail and output for longer at the runner, and losing more with it.
+  unless there is a bucket, and its open tries 29 KB. Reaching 300 KB needs fewer rows, which means holding the trail and output for longer at the runner, and losing more with it.
 - Inserting without `ON CONFLICT` would save 17 KB, but repeats would then fail whole writes, just when runs move. Not built.
 - A promoted standby has no marks of committed rows, so sealing logs each page of the live runs once more. By calculation that doubles the log for two minutes.
 - A look at the queue counts all running runs, in 3.5 ms. With a standing queue, 24 gateways could spend half a core so.

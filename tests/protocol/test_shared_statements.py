@@ -94,7 +94,7 @@ async def no_connection_free(primary):
     links = [await primary.for_runs.get() for _ in range(3)]
     yield
     await asyncio.sleep(0)
-    for link in links:
+    for link in sorted(links, key=bool):  # An open one goes on top.
         primary.for_runs.put_nowait(link)
 
 
@@ -129,3 +129,20 @@ async def test_a_convoy_is_believed_only_after_its_barrier_and_is_sent_again_if_
         async with no_connection_free(store.primary):
             both = asyncio.gather(store.queue.submit("run", JOB, {}, False), SharingLane(store.primary).run(fatal))
         assert await both == [(True, None), [(True,)]]
+
+
+async def test_a_convoy_is_not_believed_without_a_replica(own_replicas):
+    async with joined(own_replicas.conninfo("postgres", "primary")) as store:
+        await store.run("run")
+        own_replicas.stop("standby")
+        async with no_connection_free(store.primary):
+            submit = asyncio.create_task(store.queue.submit("run", JOB, {}, False))
+        await until(lambda: own_replicas.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+        own_replicas.sql("ALTER SYSTEM SET synchronous_standby_names = ''")
+        own_replicas.sql("SELECT pg_reload_conf()")
+        await until(lambda: submit.done() or store.primary.troubles)
+        assert not submit.done() and own_replicas.sql("SELECT id FROM runs") == [("run",)]
+        own_replicas.start("standby")
+        own_replicas.sql("ALTER SYSTEM RESET synchronous_standby_names")
+        own_replicas.sql("SELECT pg_reload_conf()")
+        assert await submit == (True, None)
