@@ -37,3 +37,14 @@ Start-up and the stand-ins' wrappers remain, so the first is still over 5% slowe
 
 `truststore` is the default TLS context of some versions of httpx2, and such requests went in order. On Linux it only loads roots into a plain context
 inside its own. The runtime now runs that step on an object that takes notes. A subclass, a patch or `inject_into_ssl` still keeps requests in the script.
+
+## Inspect, and long prompts
+
+Forty samples in Inspect took 138,000 page faults, for 62,000 under Python. Of those, 35,000 came from one import. CPython maps a chunk for frames whenever a call crosses the end of the last,
+and the runtime's own frames had moved that end into a hot loop. The script's first frame now claims a chunk of 512 KB, as a pass's does. That leaves 83,000 faults, and saves about 0.4 s of CPU.
+
+Inspect is **still not within 5%**. In four alternating runs on busy cores it took 9.3 to 10.4 s under Python, 10.8 to 14.7 s before and 10.5 to 15.7 s after. `--sequential` takes as much CPU as a run with a shadow,
+so the cost is the record's. In a profile of 4.5 s, 1.4 s were under the runtime's frames, with the real work of the calls that they wrap. The largest parts were the SQLite stand-ins at about 0.3 s,
+and the audit hook at 0.15 s. Nothing else reached 0.1 s, and 5% is 0.5 s.
+
+Eight prompts of 630 KB after 40 new files cost the script 0.2 s more CPU than under Python, of 9 s: half at its start, and about 8 ms for each call. Wall times were 3% to 6% longer in the median, on busy cores.
