@@ -26,6 +26,7 @@ A start takes 22 CPU seconds, four fifths of them in Python, and no process has 
 ## Tests
 
 `tests/cluster` ran on six crowded cores under `scripts/stall.py`: once with pauses of up to 1 s, and then with pauses of up to 3 s while no sync returned for 10 s in every 70.
+Of about 390 tests, one failed in the first run and six in the second. A third run, of the same code, was stopped after 135 with three. The mended code has had no whole run under pauses.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -35,7 +36,7 @@ A start takes 22 CPU seconds, four fifths of them in Python, and no process has 
 | A lagging standby is not copied | After 15 s its node took it for stuck and restarted it | Its nodes never do, so it lags for the whole test |
 | One chain drops what only a lost primary had | By reading: after 10 s the standbys would have reconnected, and got those rows | They are frozen meanwhile |
 | A script outlives a restore | Each poll is a save, and a runner keeps 64. So the test had 6 s from its backup to its kill. A sleep of 12 s there failed it | Its polls back off. It passes with 20 s |
-| Two restores just after `stop gateway1` | The product's. The gateway's last commit still waited for the disk, so the restore said to stop every gateway | It waits up to 60 s while all the gateways' sessions are busy. A live gateway has an idle one |
+| Six restores just after `stop gateway1` | The product's. The gateway's last commit still waited for the disk, so the restore said to stop every gateway | It waits up to 60 s while all the gateways' sessions are busy. A live gateway has an idle one. With a standby held down over the stop, the old code refused and the new one restored |
 | Each wrong source is refused | It ran out of its 300 s near its end | Its repair and its checks of a bad archive are a second test, with a restore of their own. They took 134 and 119 s there |
 | A primary whose disk hangs | A pause caused a failover first, so the disk that hung was a standby's | The disk of whichever replica leads hangs |
 
