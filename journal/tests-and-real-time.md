@@ -93,6 +93,11 @@ CI then took 42 minutes, and refused two more hand-ins. In the second, four of f
 | A pause of a gateway made the others take over its runs, in a protocol test of something else. | One failure in about 1,100 tests of clients, faults, the protocol, pages, runners and relays, with three pauses a second. | Those gateways give no verdict on silence. The twelve tests of silence run as shipped. All 86 tests of those files pass with 483 pauses of up to 4 s. |
 | `stall.py` woke a process that the test had stopped during a pause. | By reading. It may be why `test_a_deposed_gateways_broken_connection_is_no_outcome` once failed, which did not recur. | It leaves that process stopped. |
 
+One failure was the product's. Since sessions moved to runners, a silent runner's guesses at relays ran on until the runner was given up, where they should end after 2 s.
+The test that demands this still passed, since the hang-up beat the run's next attempt by 10 to 30 ms, until once it did not. It now withholds the verdict until the guesses have ended, and failed 5 times of 5 before the fix.
+
+Still open: with pauses of up to 3 s, a script that kills its runners took three of them, not two, in one run. By reading, a script that gets no CPU for a beat counts as asleep, and so is not blamed.
+
 Smaller gains: the fault tests' clean-up ran `cluster ps` three times, at 0.5 CPU seconds each, and now reads the nodes' locks. mypy runs beside the tests.
 CI installs with uv, where pip took 100 s. It copies the files, since each new hard link from uv's cache would change their times under running tests.
 

@@ -62,10 +62,19 @@ async def test_runs_wait_in_the_queue_for_room(start_rig):
     assert {(await rig.next_attempt()).assign.run for _ in range(2)} == {"run2", "run3"}
 
 
+NO_VERDICT_UNTIL_TOLD = """
+import os
+from lookahead.gateway.members.fleet import Fleet
+is_lost = Fleet._is_lost
+Fleet._is_lost = lambda *args: os.path.exists(f"{sys.argv[1]}/judge") and is_lost(*args)
+"""
+
+
 @pytest.mark.parametrize("how", ["dead", "silent"])
 async def test_a_lost_runners_guesses_drop_and_its_run_goes_on_elsewhere(start_rig, start_sim, how):
     sim = start_sim(hang_up="at-once")
-    rig = await start_rig(quotas={"model": {"slots": 10, "cancellable": True}}, minds_silence=True)
+    quotas = {"model": {"slots": 10, "cancellable": True}}
+    rig = await start_rig(patch=NO_VERDICT_UNTIL_TOLD, quotas=quotas, minds_silence=True)
     first = await rig.begin("run")
     first.send(Trail(0, (b"entry",)))
     first.send(Output(1, 0, b"one "))
@@ -80,6 +89,7 @@ async def test_a_lost_runners_guesses_drop_and_its_run_goes_on_elsewhere(start_r
     first.runner.silent = True
     await until(lambda: running(sim) == 1)
     assert how == "dead" or rig.attempts.empty()
+    (rig.folder / "judge").touch()  # Silence alone has ended its guesses.
     second = await rig.next_attempt()
     assert (second.runner, second.assign.epoch, second.assign.trail) == (spare, 2, (b"entry",))
     assert second.assign.written[0] == (4, sha256(b"one ").hexdigest())

@@ -160,11 +160,13 @@ class Claims:
             self.providers.ledger.count_script(self.link, change)
 
     def mute(self, is_silent: bool) -> None:
-        """Give no slot to the guesses of a runner that has gone silent, or let them line up again."""
+        """Drop the guesses of a runner that has gone silent, as far as that needs no runner, or let them line up."""
         self.is_muted, waiting, self._muted = is_silent, self._muted, []
         for claim in list(self._claims.values()) if is_silent else ():
             if claim.is_guess and claim.is_queued:
                 claim.start_over()
+            elif claim.has_slot and claim.is_revocable:
+                claim.preempt()
         for turn in waiting:
             if not turn.done():
                 turn.set_result(None)
