@@ -19,6 +19,10 @@ These are single runs on four cores of a machine whose load was 100 to 220, and 
 | Reports of usage | 43 KB | 31 KB |
 | Sealing, of the 0.6 and 0.9 runs that ended for each script's worth of calls | 25 KB | 41 KB |
 
+At the target's rate for a gateway, 7,300 an hour (`--live 14 --echoes 19 --runners 600`, too short for sealing), a script took **0.075 s, 41 transactions and 343 KB**.
+With the old 5 ms gap it took 0.085 s and 55. Sealing adds about 3 ms, one transaction and 60 KB. Other work filled those cores, so needed calls outlasted their
+servers by 81 and 96 ms, and **whether 30 ms is kept is not known**. Before these changes it was 27 ms, on quieter cores.
+
 By `perf`, only a third of a save's CPU is in its function. The rest is the commit, the sync, TLS and waking the senders of the log. So the number of commits decides.
 
 ## Each change by itself
