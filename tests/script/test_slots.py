@@ -186,7 +186,16 @@ def test_an_async_tool_keeps_to_its_quota_after_a_request(scripts, box, work):
     assert (run(scripts, box, ASYNC_CROWD.format(work), 1), box.peak) == ("12\n", 1)
 
 
-def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box):
+SLOW_DISK = """
+import ctypes
+from lookahead.script.files.tracker import Files
+delays, tool_strays = [2_500_000], Files.tool_strays
+Files.tool_strays = lambda *args: (delays and ctypes.CDLL(None).usleep(delays.pop()), tool_strays(*args))
+"""
+
+
+@pytest.mark.parametrize("disk", ["", SLOW_DISK], ids=["as it is", "a slow disk as it connects"])
+def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box, disk):
     source = """
         @tool(quota="box")
         async def job(client, by_socket):
@@ -207,7 +216,7 @@ def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scr
         asked = asyncio.Event()
         asyncio.run(main())
     """
-    run(scripts, box, source, 1)
+    run(scripts, box, disk + textwrap.dedent(source), 1)
     assert box.peak == 1
 
 
