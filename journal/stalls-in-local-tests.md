@@ -20,7 +20,7 @@ Each worker of pytest had its processes stopped on a schedule of its own, half o
 | With a timer or a short timeout | 242 | About 10 pauses each, of 0.06 to 4 s | 1 |
 | The others, up to three cases of each | 2,305 | The same | 2 |
 | Nearly all | 4,591 | A pause of 20 to 500 ms after every 40 ms | 3 |
-| With a timer or a short timeout | 502 | A pause of 2 to 6 s after every 0.6 s | 0 |
+| With a timer or a short timeout | 502 | A pause of 2 to 6 s after every 0.6 s | 1, unmended |
 | With a timer or a sleep | 594 | 15% of calls of `fsync` take 2 to 5 s | 1 |
 | Those that count calls and run as shipped | 106 | `--false-waits`, which now covers the shadow and a late sidecar | 2 |
 
@@ -31,7 +31,7 @@ The tracer rightly gives no proof of a command that was stopped. One unbuffered 
 
 | Fault | Now |
 |---|---|
-| Replay gave up on a thread after 1.5 to 10 s by the clock, even if the whole process had stood still. It then took another order and parked. Ctrl-Z would do that too. | Eight such waits go by `process/patience.py`. A gap between two looks counts for at most 0.25 s, and a thread that waits for its disk starts the time again. Waits for a script to cancel a task or read a pipe keep the real clock. |
+| Replay gave up on a thread after 1.5 to 10 s by the clock, even if the whole process had stood still. It then took another order and parked. Ctrl-Z would do that too. | Eight such waits go by `process/patience.py`. A gap between two looks counts for at most 0.25 s, and in seven of them a thread that waits for its disk starts the time again. Waits for a script to cancel a task or read a pipe keep the real clock. |
 | An async tool that was connecting seemed idle while its record waited for the disk. After 2 s it lost its slot and sent with none: two calls under a quota of one. | It is at work before it writes the record. |
 
 Counting a thread that waits for a core as held up was not taken: one that spins looks the same.
@@ -41,7 +41,7 @@ Counting a thread that waits for a core as held up was not taken: one that spins
 | Test | Cause |
 |---|---|
 | Clients against a server that misbehaves | Two servers' requests were joined end to end, so a run that parked midway was no prefix of the whole. They now share one list. |
-| Three that wait for a lookup to go early, with the real thread's detectors on | The shadow's own detector took a stall of 40 ms for a wait. It is off for them. |
+| Three that wait for a lookup to go early, with the real thread's detectors on | The shadow's own detector took a stall of 40 ms for a wait, which for one of them is only by reading. It is off for them. |
 | What `fixed_models` would have spared in a chain | The chain's first call needed no answer, so its second could rightly be known early. |
 | Two of `explain` | A stall of 1 s adds a finding. One was found by reading. |
 | A shared client with a timeout of 1 s | Plain Python timed out. Its timeout and latency are both four times as long, so a stall of 3.4 s still fails it. |
