@@ -134,3 +134,40 @@ after the model server stalled. That cause was not confirmed, and nor was the re
 An earlier try, at `9d082184`, had all three loads choose the same port, so that only one of them ran each time. It gave 15.3 and 15.2 runs a second of 15 offered, against 8.4 for the release,
 and one pass of `collapse.py`, with 190 of 205 calls. Loads that run side by side may therefore disturb each other, or the changes in between may have cost something.
 Beside them, the twelve workloads got 5.25x, 4.95x and 5.21x, against 5.03x, 5.17x and 5.25x.
+
+## After sessions moved to runners
+
+`goodput.py 30` then finished 0 to 8 runs a second while live runs kept growing, and `collapse.py` failed. There were four causes.
+
+| Cause | Change | What it gains by itself |
+|---|---|---|
+| Permits saw only the gateway's loop and the store. With the work at runners and relays, an idle gateway took 256 runs on trust and doubled. | All three kinds of node measure their loops alike (`core/effort.py`). The worst of the gateway, the median runner and the median relay counts. | On the virtual clock, with runners or relays as the slow part: 4.28 runs a second and 64 live, for 1.96 and 2,120. |
+| Each gateway held a program back for its own sure guesses only, and only until a run's wait passed half its gain. It then let in all that needed calls allowed. | One bound for each line, from its sure guesses at all gateways (`gateway/runs/feed.py`). It also holds while the queue grows. | On the virtual clock, at twice what 420 slots serve: about 100 live and 670 guesses waiting, for 480 and 4,200. |
+| On 70 machines, after a lost zone, live runs rose from 3,200 to 6,900 with 77,000 guesses waiting. Saves took 0.3 to 0.9 s, which was under full strain, and the guesses counted only at a full share on a full core. | A store counts as full at 0.3 s beyond its usual time. Guesses count whatever they wait for, and lower the bound once any part is busy. A gateway that comes back to that takes nothing on trust. | `collapse.py`: 842 to 1,019 live at the end and three passes, for 977 to 1,563 and two. Other changes landed between the two. |
+| The load's model server was one process, and full at about 600 calls in flight. | It is four. | With the old product, `goodput.py 30` finished 5.4 to 6.9 runs a second on eleven cores. With one process it had finished none on nine. |
+
+Three loads ran side by side on 32 cores, with 9 to 12 cores each, three times for each commit. All columns have the new model server.
+
+| Load | `bed7727a` | `7c4761e7`, with the first two changes | `98878319`, with all |
+|---|---|---|---|
+| `goodput.py 30`: runs a second | 5.8, 5.4, 6.9 | 14.9, 15.4, 15.2 | 15.2, 15.5, 15.1 |
+| The same: live runs at the end | 1,310, 388, 1,089 | 479, 456, 454 | 454, 468, 454 |
+| `collapse.py`: calls a second after the arrivals, of those before the fault | 176 of 208, 58 of 136, 141 of 160 | 165 of 205, 192 of 204, 189 of 206 | 199 of 205, 198 of 206, 197 of 203 |
+| The same: runs finished, of 1,890 | 178, 58, 172 | 436, 324, 441 | 605, 424, 476 |
+| The same: runs parked or failed, for reasons not looked at | 3, 12, 7 | 1, 3, 2 | 3, 0, 1 |
+| `big_batch.py heavy`: the slowest first call, for an aim of 2 s | | 7.2, 2.3, 2.6 s | 3.7, 2.4, 2.4 s |
+
+**The first column is from an earlier hour, and its last two runs lost much CPU to the host.** `7c4761e7` ran in turn with it then. Its one quiet run finished 15.0 of 15 offered and 15.3 of 30, and had 194 of 200 calls in `collapse.py`,
+which failed for one live gateway deposed. Its two starved runs finished 1.0 and 9.5 runs a second, and both failed `collapse.py`. Live runs stayed near the least of 32 for each gateway, which was still more than those cores could carry.
+
+On seven shared cores, in single runs, `many_quotas.py` took 8.9 s against 9.0 s, `big_batch.py light` began every first call within 1.1 s, and in `provider.py slow` no call was over 0.8 s late. Its fullest gateway had 62 of 170 runs, and at most 111 of 244.
+The gateway that once had 335 of 460 was probably one with no guesses waiting yet: it took the runs that the others held back, and its share and threshold grew with them. That is inference.
+
+### What failed
+
+- **Holding a batch too.** Guesses leave the reserve idle, so a batch took 1.10 times its floor for 1.05, and 326 needed calls waited when its last runs were let in. Only a queue that reaches new lengths is held. An endless overload pays for that with 7% of the slots.
+- **Letting go after 5 s without growth.** Chance gave such pauses, and live runs jumped from 105 to 448. The pause now has to be a quarter of the time that the line has been strained.
+- **Queueing every submit of a program with many guesses waiting.** One wide run then sent the next to another gateway.
+- **Taking any store with saves of 0.3 s for a busy one.** A model that tested it showed that a slow disk would have kept a gateway at 32 runs for good. One wide fan in a small quota also counted against all. Both were mended after the loads above.
+
+**Still open:** a team that comes after a batch starts at once, but runs in order until the batch's first runs end. And runs that do much other work are bounded only by their needed calls.

@@ -16,11 +16,12 @@ from support.virtual import run_virtually
 from lookahead.core.effort import Effort, Gauge, typical
 from lookahead.core.job import Job
 from lookahead.gateway.members.ownership import BEAT_SECONDS, Watch
+from lookahead.gateway.runs.admission import Admission
 from lookahead.gateway.runs.host import Host
 from lookahead.gateway.runs.moves import room_at_ease
 from lookahead.gateway.runs.permits import LEAST, LEAST_GUESSING, ON_TRUST, Permits, Reading
 from lookahead.gateway.runs.strain import Strain
-from lookahead.store.members import Member, Report
+from lookahead.store.members import Member, Report, Want
 from lookahead.store.queue import Claim, Crashes
 from lookahead.store.turns import Line, Turns
 
@@ -357,7 +358,7 @@ def test_waiting_guesses_keep_new_runs_from_a_full_core_but_not_from_an_idle_one
 
 @pytest.mark.parametrize(
     ("store_strain", "backlog", "most"),
-    [(0.5, 7, 300), (0.1, 7, 914), (0.5, 0.1, 450)],
+    [(0.5, 7, 300), (0.1, 7, 928), (0.5, 0.1, 450)],
     ids=["both", "guesses", "store"],
 )
 def test_the_bound_falls_when_guesses_pile_up_beside_a_busy_store(store_strain, backlog, most):
@@ -369,6 +370,20 @@ def test_the_bound_falls_when_guesses_pile_up_beside_a_busy_store(store_strain, 
 )
 def test_a_gateway_that_comes_back_to_a_swamped_cluster_takes_nothing_on_trust(backlog, others_full, room):
     assert after(Permits(), 1, 0, backlog=backlog, others_full=others_full).room(0) == room
+
+
+@pytest.mark.parametrize("backlog", [0, 2])
+def test_a_store_that_is_always_slow_does_not_count_as_busy(backlog):
+    permits = Permits()
+    for _ in range(120):
+        after(permits, 1, int(permits.most), store_strain=0.3, backlog=backlog)
+    assert permits.most > 1000 and permits.is_at_ease
+
+
+def test_a_wide_fan_in_a_small_quota_is_no_backlog_for_all():
+    wants = Want(seats=1, guesses=508, guessing=7, busy=8), Want(seats=400, guesses=992, guessing=592, busy=992)
+    shares = [SimpleNamespace(name="", pool=SimpleNamespace(kind="slots"), want=want) for want in wants]
+    assert Admission(SimpleNamespace(shares=shares, members=[]), "").backlog() == (0.016, False)
 
 
 def test_a_lull_is_seen_soon_after_the_first_calls_have_ended():

@@ -25,6 +25,7 @@ from lookahead.core.quotas import base_of
 from lookahead.gateway.members.peers import Peers
 from lookahead.gateway.members.shares import Share
 from lookahead.gateway.runs.feed import Feed, is_crowd, is_noticed, strain_of
+from lookahead.gateway.runs.permits import MOST_BACKLOG
 from lookahead.gateway.runs.places import Places
 from lookahead.gateway.runs.programs import Program, Programs
 from lookahead.quota.fairness import Owner
@@ -178,10 +179,13 @@ class Admission:
 
     def backlog(self) -> tuple[float, bool]:
         """Return the guesses that wait for each call in flight, and whether most other gateways have no permit left."""
-        wants = [want for share in self._peers.shares if share.pool.kind == "slots" for want in self._wants(share)]
-        waiting = sum(want.guesses - want.seats - want.guessing for want in wants)
+        waiting = busy = 0.0
+        for wants in (self._wants(share) for share in self._peers.shares if share.pool.kind == "slots"):
+            busy += (its := sum(want.busy for want in wants))
+            # A small quota counts for little, however wide the fan that waits for it.
+            waiting += min(MOST_BACKLOG * its, sum(want.guesses - want.seats - want.guessing for want in wants))
         rooms = [it.report.room for it in self._peers.members if it.state == "live" and it.boot != self._boot]
-        return waiting / max(1, sum(want.busy for want in wants)), 2 * rooms.count(0) > len(rooms)
+        return waiting / max(1, busy), 2 * rooms.count(0) > len(rooms)
 
     def _note_landing(self, lines: Sequence[Line]) -> None:
         """Tell each quota whose guesses cannot be taken back of the batches that may be about to fill it."""

@@ -26,8 +26,9 @@ _SHED_FROM, _SHED_ALL = 0.8, 4.0  # Between these strains, ever fewer runs may g
 _AT_EASE = 0.5  # A strain.
 _WARY_SECONDS = 15.0  # For about so long after strain, less is taken on trust.
 _MOST_STORE_STRAIN = 1.5  # A failover says nothing about the load, and must not be remembered for long.
-_BUSY_STORE = 0.3  # A strain. The store does not say how busy it is, but its saves take this long only when it is.
-_CROWDING_FROM, _MOST_BACKLOG = 0.6, 2.0  # A backlog costs nothing while all nodes are less busy than that.
+_BUSY_STORE = 0.3  # The store does not say how busy it is. It counts as full at this strain beyond its usual one.
+_USUAL_STORE_SECONDS = 600.0
+_CROWDING_FROM, MOST_BACKLOG = 0.6, 2.0  # A backlog costs nothing while all nodes are less busy than that.
 _PACE_SECONDS, _USUAL_SECONDS = 2.0, 60.0
 _LULL = 0.75  # Of the usual pace.
 _MOSTLY = 0.8  # Of the live runs. Taking over a lost gateway's does not come to that.
@@ -59,7 +60,7 @@ class Permits:
         self.most: float = LEAST  # Live runs.
         self.strain = 0.0
         self._busy = self._crowding = self._wariness = self._carried = self._pace = 0.0
-        self._usual_pace = _FIRST_PACE
+        self._usual_pace, self._usual_store = _FIRST_PACE, 0.0
         self._usual_programs: Counter[str] = Counter()  # The runs that last kept that pace.
         self._others_for = 0.0  # The seconds for which nearly all live runs have been others than those.
         self._ceiling: float = ON_TRUST  # The bound when work was last finishing as usual.
@@ -68,11 +69,11 @@ class Permits:
         seconds, runs = reading.seconds, reading.runs
         strain = min(_SHED_ALL, max(reading.strain, min(_MOST_STORE_STRAIN, reading.store_strain)))
         self.strain = towards(self.strain, strain, seconds / self._memory(self.strain, strain))
-        busy = max(reading.busy, min(1.0, _FULL_CORE * reading.store_strain / _BUSY_STORE))
+        busy = max(reading.busy, self._store_busy(reading))
         self._busy = towards(self._busy, busy, seconds / self._memory(self._busy, busy))
         # Guesses that wait, for whatever reason, show that further runs would only add to the cost of a busy node.
         fullness = min(1.0, max(0.0, (self._busy - _CROWDING_FROM) / (_FULL_CORE - _CROWDING_FROM)))
-        crowding = fullness * min(_MOST_BACKLOG, reading.backlog)
+        crowding = fullness * min(MOST_BACKLOG, reading.backlog)
         self._crowding = towards(self._crowding, crowding, seconds / self._memory(self._crowding, crowding))
         worst = max(self.strain, self._crowding)
         self._wariness = max(min(1.0, worst), towards(self._wariness, 0.0, seconds / _WARY_SECONDS))
@@ -108,6 +109,14 @@ class Permits:
         """Return how many of the live runs may start guesses."""
         share = min(1.0, (_SHED_ALL - self.strain) / (_SHED_ALL - _SHED_FROM))
         return min(runs, max(LEAST_GUESSING, int(share * runs)))
+
+    def _store_busy(self, reading: Reading) -> float:
+        """A store that is slow under few runs, or always, has a slow disk or far replicas, and may not be busy."""
+        if strain := min(1.0, reading.store_strain):
+            is_telling = reading.runs <= 2 * LEAST or strain < self._usual_store
+            memory = CARRYING_SECONDS if is_telling else _USUAL_STORE_SECONDS
+            self._usual_store = towards(self._usual_store, strain, reading.seconds / memory)
+        return min(1.0, _FULL_CORE * (reading.store_strain - self._usual_store) / _BUSY_STORE)
 
     def _note_pace(self, reading: Reading) -> bool:
         """Tell whether runs are finishing far fewer calls than usual, and so cost less than they are going to."""
