@@ -216,3 +216,45 @@ No run parked, and it did not collapse as the release did. But it never caught u
 
 0.15% of needed calls counted as waiting behind a guess, which looked like a fault of the shares. But they came in steps of 0.25 s, also while the quota was empty, and nearly all in two workloads.
 They were side effects that [kept clear of their own run's lookups](busy-pages.md#side-effects). The report now counts those apart.
+
+## After the first fixes, on 93 machines
+
+One load at `42fd80e6`, with [the store's changes](what-a-script-costs-the-primary.md): 160,000 an hour and no local work for 720 s. Runners had 66 machines, so that two zones could carry it, and simulators 8. The rest was as above.
+Needed calls filled 81% of the 20,000 slots, and guesses took 12% more model time. So the quota allows about 170,000 an hour, and a backlog drains slowly.
+The judge passed all 26,783 runs that ended. 67 parked at a side effect whose relay was in the lost zone. 64 of them went on by themselves once it was back.
+
+| Seconds | What happened | Finished an hour, as clients saw it | Running; queued, at the end | Guesses waiting |
+|---|---|---|---|---|
+| 123 to 218 | Steady | 143,000 to 155,000 | 3,672; 0 | 6 |
+| 250 to 328 | The primary's zone is lost | 93,000 | 4,572; 519 | 24,925 |
+| 328 to 406 | On 16 gateways | 147,000 | 5,316; 19 | 26,208 |
+| 406 to 512 | The zone is back | 135,000 to 151,000 | 5,745; 120 | 23,605 |
+| 512 to 580 | 24 machines' runners are killed, with 2,100 scripts | 116,000 to 120,000 | 6,636; 62 | 63,329 |
+| 612 to 719 | Twice the rate | 119,000 to 160,000 | 5,422; 7,208 | 34,336 |
+
+| Seconds of a run's longest stall | Median | 90% | 99% |
+|---|---|---|---|
+| With no fault | 0.6 | 1.6 | 2.8 |
+| At the zone's loss: runs that were moved or restarted | 16 | 34 | 43 |
+| The others | 4.3 | 7.1 | 22 |
+| At the runners' death: their runs | 19 | 32 | 49 |
+| The others | 1.3 | 2.5 | 4.2 |
+
+Those are the runs that had ended before the next fault. A restarted run's stall includes its replay, and the first tries of calls that it made again.
+
+| For a script, while steady | CPU | Aim |
+|---|---|---|
+| Gateways | 0.33 s | 0.2 s |
+| Relays | 0.18 s | |
+| The three replicas | 0.11 s | 0.08 s for the primary |
+| Runners | 7.0 s | |
+
+It also took 110 transactions and 0.33 MB of log. A call that was not early took 0.18 s longer than its server at the median, and 1.2 s at p99, of which a save was 0.05 s.
+Machines computed for 62% of their time at runners, 71% at simulators, 46% at gateways and 58% at the primary, whose disks were busy for 17% on average. Their hosts took 5% to 9% more.
+
+What it showed next:
+
+- **A busy primary was taken for dead.** In the burst its machine was 96% busy, and the store failed over with no fault.
+- `report_usage` had 376 lock timeouts once the zone was back, and a long queue cost the primary much of its time.
+- The old primary took 157 s to rewind, and 95 s more to catch up.
+- While the quota was full, the backlog became live runs and waiting guesses, and not a queue.
