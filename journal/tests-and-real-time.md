@@ -103,3 +103,5 @@ CI installs with uv, where pip took 100 s. It copies the files, since each new h
 
 Not taken: Debian's optimised Python imports about 10% faster, but is another version than the one that the suite has run on.
 All temporary files in memory would end stalls of the disk, but the product treats such a file system differently.
+
+With all of this but the fix of the guesses, `.ci/run` took 20 minutes in a fresh clone, beside other work, where the same machine had taken 30. That test was its only failure. It is one run, and no change was timed alone.
