@@ -68,6 +68,9 @@ One that fails, or meets a lock for 20 ms, goes again alone. With 1 s added to e
 | Before | 30 | 4 | 11.4, and growing |
 | After | 142 | 99 | 1.6 |
 
+At first all lanes waited in one line, so a flood of submits held up claims, marks and reports of usage. A model that tested the store kept 2,000 submits waiting, and timed ten claims.
+They took 2.5 s at the median and 6.9 s at worst, behind up to 4,074 submits. Now the lanes take turns in each convoy: 0.11 s and 0.2 s, behind up to 486. Each is one run on a busy machine.
+
 ## From the real machines, and not measured here
 | Seen | Change |
 |---|---|

@@ -146,3 +146,15 @@ async def test_a_convoy_is_not_believed_without_a_replica(own_replicas):
         own_replicas.sql("ALTER SYSTEM RESET synchronous_standby_names")
         own_replicas.sql("SELECT pg_reload_conf()")
         assert await submit == (True, None)
+
+
+async def test_a_flood_in_one_lane_does_not_keep_another_out_of_the_next_convoy(replicas, database, monkeypatch):
+    async with joined(replicas.conninfo(database)) as store:
+        convoys, commit_each = [], Link.commit_each
+        monkeypatch.setattr(Link, "commit_each", lambda *given: convoys.append(given[1]) or commit_each(*given))
+        flooded, other = SharingLane(store.primary), SharingLane(store.primary)
+        async with no_connection_free(store.primary):
+            flood = asyncio.gather(*(flooded.run(f"SELECT {number}") for number in range(200)))
+            late = asyncio.create_task(other.run("SELECT -1"))
+        assert await late == [(-1,)] and await flood == [[(number,)] for number in range(200)]
+        assert any(("SELECT 0", ()) in convoy and ("SELECT -1", ()) in convoy for convoy in convoys)

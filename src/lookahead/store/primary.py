@@ -22,9 +22,10 @@ import contextlib
 import logging
 import random
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
-from itertools import islice
+from itertools import chain, islice, zip_longest
 from typing import Any, TypeVar
 
 import psycopg
@@ -296,33 +297,44 @@ class SharingLane(Lane):
 
     async def run(self, statement: str, values: Any = (), *, barrier: bool = True, awaits_repair: bool = True) -> Rows:
         must_wait = values is not None and (self._turns.locked() or self._free.empty())
-        if must_wait and (rows := await self._primary.convoys.join((statement, values))) is not None:
+        if must_wait and (rows := await self._primary.convoys.join(self, (statement, values))) is not None:
             return rows
         return await super().run(statement, values, barrier=barrier, awaits_repair=awaits_repair)
 
 
 class Convoys(Lane):
-    """Sends the statements that are waiting when it gets a connection, all at once and under one barrier."""
+    """Sends the statements that are waiting when it gets a connection, all at once and under one barrier.
+
+    If they are too many, their lanes take turns.
+    """
 
     def __init__(self, primary: Primary) -> None:
         super().__init__(primary, _CONVOYS, pool=primary.for_runs)
-        self._waiting: dict[asyncio.Future[Rows | None], Statement] = {}
+        self._waiting: defaultdict[Lane, dict[asyncio.Future[Rows | None], Statement]] = defaultdict(dict)
         self._is_gathering = False
 
-    async def join(self, statement: Statement) -> Rows | None:
+    async def join(self, lane: Lane, statement: Statement) -> Rows | None:
         """Return None if the statement has failed, and so should go alone. It may have been run all the same."""
         answer: asyncio.Future[Rows | None] = asyncio.get_running_loop().create_future()
-        self._waiting[answer] = statement
+        self._waiting[lane][answer] = statement
         self._gather()
         try:
             return await answer
         finally:
-            self._waiting.pop(answer, None)
+            self._waiting[lane].pop(answer, None)
 
     def _gather(self) -> None:
-        if self._waiting and not self._is_gathering:
+        if any(self._waiting.values()) and not self._is_gathering:
             self._is_gathering = True
             self._primary.spawn(self._send())
+
+    def _take(self) -> dict[asyncio.Future[Rows | None], Statement]:
+        turns = chain.from_iterable(zip_longest(*(line.items() for line in self._waiting.values())))
+        taken = dict(islice(filter(None, turns), _IN_A_CONVOY))
+        for line in self._waiting.values():
+            for answer in taken:
+                line.pop(answer, None)
+        return taken
 
     async def _send(self) -> None:
         async def commit(link: Link, seconds: float) -> None:
@@ -334,7 +346,7 @@ class Convoys(Lane):
 
         async with self._turns:
             link = await self._free.get()
-            taken = {answer: self._waiting.pop(answer) for answer in list(islice(self._waiting, _IN_A_CONVOY))}
+            taken = self._take()
             self._is_gathering = False
             self._gather()
             try:
