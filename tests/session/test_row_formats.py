@@ -45,3 +45,10 @@ def test_a_row_that_is_cut_short_is_damaged():
     [row] = result_rows([stream(20)])
     with pytest.raises(ValueError, match="damaged"):
         Record([row._replace(data=row.data[:-3])])
+
+
+@pytest.mark.parametrize("size", ["a", b"a", (1,)])
+def test_sizes_that_are_no_numbers_are_damage_since_their_sums_could_fill_the_memory(size):
+    row = Row(Kind.OUTCOME, "key", 0, b"\x01" + pack((None, *stream(0)._replace(cuts=((size,) * 100,))[2:])))
+    with pytest.raises(ValueError, match="damaged"):
+        Record([row])

@@ -181,7 +181,9 @@ def _with_sizes(part: Part) -> Part:
 
 def _with_cuts(part: Part) -> Part:
     sizes: Any = part.cuts and part.cuts[0]
-    return part._replace(cuts=tuple(accumulate(sizes))) if sizes and not isinstance(sizes, int) else part
+    if not sizes or isinstance(sizes, int):
+        return part
+    return part._replace(cuts=tuple(accumulate(sizes, initial=0))[1:])  # The 0 refuses texts, whose sums would be huge.
 
 
 def trail_row(trail: Trail) -> Row:
