@@ -100,8 +100,11 @@ that use the Responses API got 0.9x to 1.1x on a cluster.
 |---|---|
 | Hang up on them last | No. Each hang-up may leave an answer that nobody can delete. |
 | Treat the whole quota as not cancellable once it has seen a stored call | No. One script would double the reserve, and slow every other run's bursts. |
-| Never hang up on them, and give them half of the slots beyond the seats and the reserve | Chosen. The other half can still be freed in 0.1 s. They take no sleeper's seat, which is recalled only 5 s ahead. |
+| Never hang up on them, and give them half of the slots beyond the seats and the reserve | Built, as "Start stored guesses under a cancellable quota", and taken back. It breaks promise 4. |
+| Start none | Kept. `store=False`, or a quota that is not cancellable, gets the overlap. |
 
-Those four now get 3.9x to 6.7x (`lookahead bench --unmarked 1 --rate 600 --seconds 20 --seed 3 --scale 0.2 --runners 1 --gateways 1 --quota 200 --baseline estimate --profile light`, one run on nine busy cores).
-The price: a burst of needed calls that wants more than the other half waits for one call's length, as under a quota that is not cancellable.
-A provider's refusals no longer have stored guesses hung up on either, which they could under an unlimited quota.
+With half of the slots those four got 3.9x to 6.7x (`lookahead bench --unmarked 1 --rate 600 --seconds 20 --seed 3 --scale 0.2 --runners 1 --gateways 1 --quota 200 --baseline estimate --profile light`, one run on nine busy cores).
+But a model that tested the change sent 8 needed calls at once under a quota of 8, beside one stored guess. The eighth waited for the whole 60 s for which the mock held that guess.
+No share above zero avoids that, since a burst can want every slot. That script is now a test in `tests/early/test_no_traces.py`.
+
+One part stays. A provider's refusals no longer have stored guesses hung up on, which under an unlimited quota could leave an answer for good.

@@ -108,24 +108,14 @@ def test_an_answer_that_a_cache_has_given_to_another_run_stays(provider, says_so
     assert provider.run(FAILING).code == 1 and provider.stored == {"unused_0"}
 
 
-ALL_KILLS = ("runner", "unanswered"), ("runner relay", "answered"), ("relay", "streaming"), ("gateway", "answered")
-WOULD_HANG_UP = ("runner", "unanswered"), ("gateway", "unanswered")
-
-
-@pytest.mark.parametrize(
-    ("quota", "faults"),
-    [((), ALL_KILLS), (("--quota=model=40", "--cancellable=model"), WOULD_HANG_UP)],
-    ids=["unlimited", "cancellable"],
-)
-def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_relay_and_keeps_a_killed_gateways(
-    provider, start_cluster, quota, faults
-):
-    cluster = start_cluster("--runners=1", "--gateways=1", *quota)
+def test_a_cluster_deletes_the_guesses_of_a_killed_runner_or_relay_and_keeps_a_killed_gateways(provider, start_cluster):
+    cluster = start_cluster("--runners=1", "--gateways=1")
 
     def count_entries():
         with primary(load(cluster.dir)) as store:
             return store.execute("SELECT count(*) FROM lookahead.debts").fetchone()[0]
 
+    faults = ("runner", "unanswered"), ("runner relay", "answered"), ("relay", "streaming"), ("gateway", "answered")
     for roles, phase in faults:
         provider.stored.clear()
         provider.is_held = phase != "answered"

@@ -328,24 +328,14 @@ def test_a_wave_of_guesses_is_spread_out_and_holds_up_no_needed_call():
     assert now == pytest.approx(11, abs=0.02) and not quota.is_short()
 
 
-def test_firm_guesses_get_half_of_a_cancellable_quota_and_only_the_others_make_way():
-    quota = seated(Limit(9, cancellable=True), "a")
-    for holder in range(6):
-        quota.guess(holder, "a", 0, 1.0, number=holder, is_firm=True)
-    for holder in range(6, 12):
-        quota.guess(holder, "a", 0, 1.0, number=holder)
-    assert started(quota.step(0)) == [0, 1, 2, 3, 6, 7, 8, 9]
-    quota.release(0, 1, tokens=0)
-    assert started(quota.step(1)) == [4] and quota.demand(1).guesses_waiting == 3
-    for holder in range(20, 29):
-        quota.need(holder, "a", 2)
-    assert {todo.holder for todo in quota.step(2) if isinstance(todo, Preempt)} == {6, 7, 8, 9}
-
-
-def test_a_firm_guess_borrows_no_sleepers_seat_under_a_cancellable_quota():
-    quota = seated(Limit(4, cancellable=True), "a", "b", "c")
-    for run in "bc":
-        quota.sleep(run, 60, 30)
-    quota.guess("firm", "a", 0, 1.0, is_firm=True)
-    quota.guess("loose", "a", 0, 1.0)
-    assert started(quota.step(0)) == ["loose"]
+def test_congestion_has_no_guess_hung_up_on_whose_answer_is_stored():
+    quota = seated(Limit(), "a")
+    for holder in range(4):
+        quota.guess(holder, "a", 0, 1.0, is_stored=holder < 2)
+    assert len(started(quota.step(0))) == 4
+    quota.need("needed", "a", 1)
+    quota.step(1)
+    quota.congestion.relied_on("a", 1, 0)
+    quota.congestion.refused("needed", 1, 1)
+    quota.release("needed", 1)
+    assert quota.step(1) == [Preempt(2)]

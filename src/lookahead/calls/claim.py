@@ -187,8 +187,8 @@ class Claim:
         now, scope, owner = self._now(), self.place.scope, claimant.owner
         leaves_later = ask.effect or (ask.where.is_by_node and not self._is_sent)
         if self.is_guess:
-            is_firm = is_stored(self.key)
-            quota.guess(self, self.run, now, self._odds, 0, owner, ask.place, weight, scope, leaves_later, is_firm)
+            stored = is_stored(self.key)
+            quota.guess(self, self.run, now, self._odds, 0, owner, ask.place, weight, scope, leaves_later, stored)
         else:
             quota.need(self, self.run, now, 0, owner, weight, leaves_later, scope)
         self._rate_seconds = self._gate.rate_seconds()
@@ -262,7 +262,7 @@ class Claim:
 
     @property
     def is_revocable(self) -> bool:
-        is_cancellable = self._gate.quota.limit.cancellable and not is_stored(self.key)
+        is_cancellable = self._gate.quota.limit.cancellable
         return self.is_guess and is_cancellable and bool(self.ask.relay) and not self.ask.adopts
 
     async def _hang_up_at_relay(self) -> None:

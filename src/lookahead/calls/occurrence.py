@@ -45,6 +45,7 @@ from lookahead.calls.states import (
     Wait,
     Write,
 )
+from lookahead.core.identity import is_stored
 from lookahead.core.messages import LEAST_DELAY, Arrived, Call, Kept, Need, Part, Request
 from lookahead.dialects.streaming import asks_for_stream
 
@@ -243,12 +244,17 @@ class Occurrence(Question[Flight]):
 
     def _clear(self) -> None:
         self.quota, is_guess = self._choose_quota(), self.needed_at is None
-        if self.key in self._session.revoked or (is_guess and self.call.tool in self._session.echoing):
+        if self.key in self._session.revoked or (is_guess and self._is_not_worth_guessing()):
             self.handle(HeldOff(None))
         elif not is_guess and (seconds := self._hold()) > 0:
             self.handle(HeldOff(seconds))
         else:
             self.handle(On.CLEARED)
+
+    def _is_not_worth_guessing(self) -> bool:
+        """A cancellable quota hangs up on a guess, and a stored answer's id, by which to delete it, is then lost."""
+        limit = self._session.slots.declared(self.quota)
+        return self.call.tool in self._session.echoing or bool(limit and limit.cancellable and is_stored(self.key))
 
     def _hold(self) -> float:
         """Return for how long a needed call waits for its own run's sake. Its gateway may hold it off too."""

@@ -20,7 +20,6 @@ from lookahead.calls.holdings import Holdings, Link
 from lookahead.calls.line import Leg, Line
 from lookahead.calls.scopes import Selectors, host_of
 from lookahead.core import orders
-from lookahead.core.identity import is_stored
 from lookahead.quota.congestion import Scope
 from lookahead.quota.limit import LONGEST_CALL, Limit
 
@@ -71,7 +70,7 @@ class Ticket:
             self.tell(bookings.Rank(self.number, odds))
 
     def promote(self, is_cancellable: bool) -> None:
-        self.is_revocable = is_cancellable and bool(self.ask.relay and self.bearer) and not is_stored(self.ask.key)
+        self.is_revocable = is_cancellable and bool(self.ask.relay and self.bearer)
         self.ask = self.ask._replace(odds=None)
         self.tell(bookings.Promote(self.number))
 
@@ -255,7 +254,7 @@ class Slots:
         self._unfunded_since = now if is_waiting else None
 
     def _on_lost(self) -> None:
-        """Guesses that can be cancelled end, since the gateway that has their slots can no longer recall them."""
+        """Guesses under a cancellable quota end, since the gateway that has their slots can no longer recall them."""
         self._set_unfunded(False)
         tickets = list(self._tickets.values())
         for ticket in tickets:
@@ -263,7 +262,7 @@ class Slots:
                 ticket.withdraw()
         for ticket in tickets:
             limit = self.declared(ticket.ask.where.quota)
-            is_guess = ticket.ask.odds is not None and limit and limit.cancellable and not is_stored(ticket.ask.key)
+            is_guess = ticket.ask.odds is not None and limit and limit.cancellable
             if ticket.is_granted and ticket.bearer and (is_guess or ticket.is_revocable):
                 ticket.bearer.preempt()
 

@@ -8,9 +8,6 @@ Each live run has a seat: a slot that no guess may take. So its next needed call
 if the server ignores hang-ups. `seats` says when guesses may borrow one. A stream that the script leaves drains in
 that seat, so a quota that has no cluster's reserve keeps one more slot while it may have streams.
 
-A *firm* guess is never hung up on, since its answer would stay at the provider. Under a cancellable quota such guesses
-get half of the slots that guesses may have, so that the other half can still be freed at once.
-
 `orphans` says who bears a slot that a lost call holds.
 """
 
@@ -133,7 +130,7 @@ class _Claim:
     since: float  # When it was asked for, and later when it started.
     odds: float = 1.0
     guess: bool = False  # Its slot counts as speculation.
-    is_firm: bool = False
+    is_stored: bool = False
     is_lost: bool = False
     blocked: bool = False
     behind_guess: bool = False
@@ -165,7 +162,6 @@ class Quota(Generic[H]):
         self.backlog = Backlog()  # Tell it how long the queue of runs is.
         self.landing = Landing()  # Tell it of the batches that are starting.
         self._shelved: dict[H, _Claim] = {}  # Guesses that wait outside `_hoping`, since one of those two forbids them.
-        self._standing_by: FairQueue[H] = FairQueue(self.teams.load, self._rest_of_fan)  # Firm ones, beyond their half.
         self._guessing: dict[H, _Claim] = {}
         self._orphans, self._turnover = Orphans(), Turnover()
         self._flying: OrderedDict[H, float] = OrderedDict()  # When each call in flight started.
@@ -176,7 +172,7 @@ class Quota(Generic[H]):
         self._dozing: dict[str, float] = {}  # When each run wakes that fell asleep while it was joining.
         self._returning: list[str] = []  # Those joining that still have a needed call, whose slot is their seat.
         self._priorities: Counter[int] = Counter()  # The needed calls of each priority, waiting or in flight.
-        self._busy = self._needed = self._speculative = self._firm = self._leaving = 0
+        self._busy = self._needed = self._speculative = self._leaving = 0
         self._estimates = Estimates()
         self._rates = Rates(self._estimates, newcomers)
         self._paced_to = -math.inf  # When the guesses so far would all have started at an even pace.
@@ -262,13 +258,16 @@ class Quota(Generic[H]):
         weight: Weight | None = None,
         scope: Scope = _ANY_SCOPE,
         leaves_later: bool = False,
-        is_firm: bool = False,
+        is_stored: bool = False,
     ) -> None:
-        """Of a run's guesses with equal odds, the lowest `number` goes first. The rest is as in `need`."""
+        """Of a run's guesses with equal odds, the lowest `number` goes first. The rest is as in `need`.
+
+        If its answer `is_stored`, congestion does not have it hung up on, which would leave that answer for good.
+        """
         weight = weight or Weight(tokens)
         claim = self._claims[holder] = _Claim(run, owner, State.HOPING, weight, now, guess=True, number=number)
         claim.odds, claim.scope, claim.leaves_later, claim.turn = 0.0, scope, leaves_later, self.backlog.next_turn(run)
-        claim.is_firm = is_firm
+        claim.is_stored = is_stored
         self._hoping_keys[scope.key] += 1
         self._hoping_runs[run] += 1
         self.rank(holder, odds)
@@ -279,20 +278,14 @@ class Quota(Generic[H]):
         if claim.state is State.HOPING:
             self._sure[claim.owner] += (odds >= SURE) - was_sure
             self._shelved.pop(holder, None)
-            self._standing_by.discard(holder)
-            self._line_up(holder, self._hoping)
-
-    def _line_up(self, holder: H, queue: FairQueue[H]) -> None:
-        claim = self._claims[holder]
-        age = self.seats.age(claim.run) if claim.turn is None else claim.turn
-        queue.put(holder, claim.owner, claim.odds, age, claim.number)
+            age = self.seats.age(claim.run) if claim.turn is None else claim.turn
+            self._hoping.put(holder, claim.owner, odds, age, claim.number)
 
     def promote(self, holder: H) -> None:
         """The script has reached a guess that is in flight."""
         claim = self._guessing.pop(holder)
         claim.state, claim.guess = State.NEEDED, False
         self._speculative -= 1
-        self._firm -= claim.is_firm
         self._needed += 1
         self._want(claim, 1)
         self._hoping.gave_back(claim.owner)
@@ -355,7 +348,6 @@ class Quota(Generic[H]):
             if was_needed and not self.seats.needs(claim.run):
                 self._orphans.begin_pause(claim.run, now)
             self._leaving -= claim.leaving
-            self._firm -= claim.guess and claim.is_firm
             (self._hoping if claim.guess else self._asking).gave_back(claim.owner)
             if claim.is_lost:
                 self._count_lost(claim.run, -1)
@@ -409,20 +401,17 @@ class Quota(Generic[H]):
         if self.limit.cancellable:
             goal = slots if self.limit.goal is None else self.limit.goal
             excess = self._committed() + len(self._joining) - self._leaving - len(self._cooling) - goal
-            loose = (each for each in self._guessing.items() if not each[1].is_firm)
-            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), loose)
+            todo += self._preempt(excess + least_of(self.limit.reserve, self.limit.on_credit), self._guessing.items())
         elif self._speculative and self._committed() > slots:
             todo += self._preempt(self._committed() - self._leaving - slots, self._overdue_guesses(now))
         if not self.drains and (surplus := self.congestion.surplus(now)):
             guesses = ((holder, claim) for holder in self._flying if (claim := self._claims[holder]).guess)
-            troubled = (it for it in guesses if not it[1].is_firm and self.congestion.is_troubled(it[1].scope, now))
+            troubled = (it for it in guesses if not it[1].is_stored and self.congestion.is_troubled(it[1].scope, now))
             todo += self._preempt(surplus - self._leaving, troubled)
         self._paced_to = max(self._paced_to, now - GUESS_BURST / GUESSES_A_SECOND)
         self._is_rationed, self._is_congested, last = False, False, len(todo) + most_guesses
         passed_over: list[H] = []
         self._review_shelf(now)
-        for _ in range(int(min(len(self._standing_by), self._room_for_firm(slots)))):
-            self.rank(holder := self._standing_by.best(), self._claims[holder].odds)
         has_spare = self.drains and self.limit.goal is None and slots > 2  # One is the seat, and one for guesses.
         reserve = max(self.limit.reserve, has_spare and any(self.streams.values()))
         while self._may_guess() and self._committed() < slots - reserve and self._paced_to < now:
@@ -433,10 +422,6 @@ class Quota(Generic[H]):
             claim = self._claims[holder]
             if claim.owner in self.landing.owners or self.backlog.forbids(claim.run, claim.odds, now):
                 self._shelve(holder)
-                continue
-            if claim.is_firm and self._room_for_firm(slots) < 1:
-                self._hoping.discard(holder)
-                self._line_up(holder, self._standing_by)
                 continue
             if has_rates and not self._rates.admits_guess(claim.weight, self._pace(now)):
                 break
@@ -452,7 +437,6 @@ class Quota(Generic[H]):
             self._start(holder, claim, State.GUESSING, now)
             self._guessing[holder] = claim
             self._speculative += 1
-            self._firm += claim.is_firm
             self._paced_to += 1 / GUESSES_A_SECOND
             todo.append(Start(holder))
         for holder in passed_over:
@@ -478,12 +462,6 @@ class Quota(Generic[H]):
     def _lacks_slot(self, claim: _Claim, slots: float, now: float) -> bool:
         """Tell whether no slot is free for a needed call. Some may be kept for other runs' needed calls."""
         return self._busy + (self._orphans.seats_to_leave(now) if claim.run in self._orphans.runs else 0) >= slots
-
-    def _room_for_firm(self, slots: float) -> float:
-        """Return how many more firm guesses may start. They borrow no sleeper's seat, which is recalled too late."""
-        if not self.limit.cancellable:
-            return math.inf
-        return (slots - self.limit.reserve - self.limit.on_credit - self.seats.total) / 2 - self._firm
 
     def _shelve(self, holder: H) -> None:
         self._hoping.discard(holder)
@@ -513,7 +491,6 @@ class Quota(Generic[H]):
 
     def _end_hope(self, holder: H) -> None:
         self._hoping.discard(holder)
-        self._standing_by.discard(holder)
         self._shelved.pop(holder, None)
         claim = self._claims[holder]
         _take(self._sure, claim.owner, claim.odds >= SURE)
@@ -714,7 +691,6 @@ class Quota(Generic[H]):
         """Return what each team that has any call asks of one limit, which is named by its field of `Limit`."""
         self.teams.now = now
         (needed, asking), (guessing, hoping) = self._asking.by_team(), self._hoping.by_team()
-        hoping += self._standing_by.by_team()[1]
         asks, size = [], self._rates.typical(kind)
         if kind == "slots":  # A run that waits for its seat is about to call.
             needed += Counter(owner.team for owner in self._joining.values())
@@ -741,7 +717,7 @@ class Quota(Generic[H]):
             empty_seats=self.seats.kept - self._needed,
             lent_seats=self.seats.lent_at_home,
             guessing=self._speculative,
-            guesses_waiting=len(self._hoping) + len(self._standing_by),
+            guesses_waiting=len(self._hoping),
             runs_waiting=len(self._joining),
             lost=self._orphans.runs.total(),
             displaced=max(0, displaced),

@@ -277,9 +277,8 @@ def _held_by_gateway(
         return
     what = f"{there[0].tool}: {_waited(seconds, calls)} that the shadow had found"
     failed_early = {span.key for span in there if span.fate == "failed"}
-    is_cancellable = settings is not None and base_of(quota or "") in settings.cancellable
-    if is_cancellable and quota not in notes.get("waste_limited", ()) and all(is_stored(span.key) for span in there):
-        why = "guesses whose answer is stored cannot be hung up on, so they get half of a cancellable quota"
+    if settings and base_of(quota or "") in settings.cancellable and all(is_stored(span.key) for span in there):
+        why = "a cancellable quota starts no guess whose answer is stored, which a hang-up would leave there"
         remedy = "If nothing refers to the stored answers, send store=False. Or leave out --cancellable."
         yield Finding("limit", miss.line, seconds, f"{what}; {why}", remedy)
     elif 2 * sum(span.fate == "needed" and bool(span.error) and span.key in failed_early for span in there) > calls:
