@@ -143,9 +143,9 @@ every node of one role. `chaos` also filled a replica's disk and shrank the prov
 
 | Promise | What the record shows | How often |
 |---|---|---|
-| 1. A run equals a sequential run | A stream was being printed to standard error when all gateways lost power. After `settle --not-done`, the two words of the first answer stayed before the second answer. This is a [known issue](../README.md#output-after-a-resume). | 1 run |
+| 1. A run equals a sequential run | A stream was being printed to standard error when all gateways lost power. After `settle --not-done`, the two words of the first answer stayed before the second answer. This is a [known issue](../docs/known-issues.md#output-after-a-resume). | 1 run |
 | 3. A consumed result is never asked for again | After a resume, a script with a thread pool or asyncio tasks sent prompts again whose answers it had consumed. Where a timeline shows them, they are guesses at a second occurrence. The new answers were not used, so the cost is model time and tokens. [The cause](bugs/tasks_ask_consumed_again.md) is fixed in later code, on which the campaigns were not repeated. | 44 requests, in 14 of the 206 restarted runs, and in no other run |
-| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 1.9 s. This is a [known issue](../README.md#quotas). | 22 waits of over 0.1 s |
+| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 1.9 s. This is a [known issue](../docs/known-issues.md#quotas). | 22 waits of over 0.1 s |
 | The same | Under a cancellable quota, it waited for up to 0.17 s. A slot rests for 0.1 s after a hang-up. | 33 waits of over 0.1 s |
 | The same | Under a cancellable quota with a limit by the minute, it waited for 2.9 to 7.4 s. Each wait began while a node was cut off. | 7 waits |
 
@@ -210,7 +210,7 @@ scripts. `chaos` also killed all gateways at once, cut them all off, did both to
 
 | Promise | What the record shows | How often |
 |---|---|---|
-| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 0.26 s. This is a [known issue](../README.md#quotas). | 21 waits of over 0.1 s |
+| 4. Needed calls never wait behind guesses | Under a quota that is not cancellable, a needed call waited for up to 0.26 s. This is a [known issue](../docs/known-issues.md#quotas). | 21 waits of over 0.1 s |
 | The same | Under a cancellable quota with a limit by the minute, three waited for up to 0.19 s, and one for 2.27 s. | 4 waits of over 0.1 s |
 
 All 25 came during a fault, or within 8 s of one. Nine more waits were under 0.1 s.
