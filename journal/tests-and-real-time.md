@@ -96,7 +96,8 @@ CI then took 42 minutes, and refused two more hand-ins. In the second, four of f
 One failure was the product's. Since sessions moved to runners, a silent runner's guesses at relays ran on until the runner was given up, where they should end after 2 s.
 The test that demands this still passed, since the hang-up beat the run's next attempt by 10 to 30 ms, until once it did not. It now withholds the verdict until the guesses have ended, and failed 5 times of 5 before the fix.
 
-Still open: with pauses of up to 3 s, a script that kills its runners took three of them, not two, in one run. By reading, a script that gets no CPU for a beat counts as asleep, and so is not blamed.
+With pauses of up to 3 s, a script that kills its runners once took three of them, not two. A script that got no CPU for a beat counted as asleep, and so was not blamed.
+A pause of 2 s just before each kill repeated that. Now all of its threads must be sleeping too, and the test passes with that pause. One that truly sleeps until a second before it kills is still not blamed.
 
 Smaller gains: the fault tests' clean-up ran `cluster ps` three times, at 0.5 CPU seconds each, and now reads the nodes' locks. mypy runs beside the tests.
 CI installs with uv, where pip took 100 s. It copies the files, since each new hard link from uv's cache would change their times under running tests.

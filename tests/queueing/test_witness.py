@@ -1,10 +1,15 @@
 """Telling a script that kills its runner from those that only shared it."""
 
+import os
+import signal
+import subprocess
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from support.stand_in_runner import JOB
+from support.waiting import wait_until
 
 from lookahead.calls.home import Home
 from lookahead.calls.line import Leg, Line
@@ -13,6 +18,7 @@ from lookahead.core.nodes import Assign, Doing, Resting
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
 from lookahead.record import trail
+from lookahead.runner.attempt import Attempt
 from lookahead.runner.stay import Stay
 from lookahead.store.queue import Crashes
 from lookahead.store.record import Record
@@ -108,3 +114,17 @@ async def test_a_record_that_has_grown_since_the_first_death_clears_a_suspect_at
 
     crashes, _ = dies_as_it_starts(Crashes(), 2)
     assert dies_as_it_starts(crashes, 2 + steps_since)[1] is is_killer
+
+
+@pytest.mark.processes
+def test_a_script_that_is_kept_from_running_is_not_taken_for_asleep():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as script:
+        attempt = Mock(pid=script.pid, over=False, uplink=Mock(is_in_call=False), _used=[])
+        wait_until(lambda: Attempt.look_for_rest(attempt) or attempt.stay.note_rest.called)
+        attempt.stay.note_rest.reset_mock()
+        script.send_signal(signal.SIGSTOP)
+        os.waitpid(script.pid, os.WUNTRACED)
+        for _ in range(3):
+            Attempt.look_for_rest(attempt)
+        script.kill()
+    attempt.stay.note_rest.assert_not_called()
