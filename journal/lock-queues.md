@@ -75,3 +75,19 @@ One store took about 19,000 saves in four runs, beside other writes and reads, w
 locked and its only replica stopped 24 times. Nothing begun without a replica was confirmed before that returned, and no row was lost or out of order.
 
 psycopg's pipeline would not do in place of `store.link`: each `execute` sends its statement and may return to the event loop, and each `sync` waits for the answers.
+
+## Sums in stripes
+
+At 160,000 scripts an hour on real machines, 376 of the primary's 433 lock timeouts were in `report_usage`. Gateways add to the same few rows of `usage` and
+`spending`, and a statement that leaves with others gives up after 20 ms. Now each sum has stripes. A report takes the first that no other report holds, by an advisory
+lock that it only tries for, and readers add the stripes up. A report is still one transaction, so a budget sees its spending and its released grant together.
+
+| 24 connections report 12 lines of one team, on two busy cores, with a lock timeout of 20 ms | Timeouts in 960, two runs |
+|---|---|
+| One row for a sum | 52, 47 |
+| **Stripes.** It used 20 and 13 of them, and the totals were exact. | **7, 5** |
+
+What those few met was not traced. It may be the lock by which a table grows. Rows for each life of a gateway were not chosen: they would multiply both tables,
+and their spares, by the gateways and their restarts. Bids for one team's budget still take turns, as they must, and two charges for one try still meet at its row.
+
+Sixteen timeouts were of gateways that judged a parked run's outcome. They wait only for that run's row, and skipping it would delay the run by 2 s, so that stays.

@@ -122,6 +122,23 @@ async def test_a_report_of_usage_that_is_stuck_holds_up_no_other_gateways(a, hol
     assert {line["script"]: line["tokens"] for line in totals} == {"script.py": 1, "other.py": 1}
 
 
+async def test_reports_for_one_team_and_script_pass_each_other_and_its_budget_counts_them_all(a, holder):
+    holder.execute("INSERT INTO teams (name) VALUES ('team')")
+    holder.commit()
+    usage, line = Usage(a.primary, "a"), LINE | {"team": "team"}
+    await usage.change_team("team", {"budget": {"amount": 100, "unit": "tokens", "period": "month"}})
+    await usage.report([line], [])
+    holder.execute("SELECT report_usage('stuck', 1, %s, '[]')", [psycopg.types.json.Jsonb([line | {"tokens": 10}])])
+    await usage.report([line | {"tokens": 20}], [])
+    holder.commit()
+    await usage.report([], [{"team": "team", "unit": "tokens", "keep": 0, "ask": 1000}])
+    [(balance, grant)] = [each for each in await usage.balances() if each[0].team == "team"]
+    assert (balance.spent, grant) == (31, 69)
+    assert [line["tokens"] for line in await usage.totals("team", datetime.date.min, ["script"])] == [31]
+    rows = holder.execute("SELECT count(*), lost_rows('usage'), lost_rows('spending') FROM usage").fetchone()
+    assert rows == (2, 0, 0)
+
+
 @pytest.mark.parametrize(("first", "second", "tokens"), [(False, True, 7), (True, False, 3), (True, True, 3)])
 async def test_two_gateways_that_charge_one_try_at_once_count_it_once(a, holder, first, second, tokens):
     earlier = psycopg.types.json.Jsonb([LINE | {"try": "try", "is_whole": first, "tokens": 3}])

@@ -13,8 +13,9 @@ from lookahead.store.primary import Lane, Primary, SharingLane
 
 FIGURES = "calls", "tokens", "output_tokens", "early_tokens", "unpriced_tokens", "cost", "estimated_tokens"
 _SUMS = ", ".join(f"sum({name})::{'float8' if name == 'cost' else 'bigint'}" for name in FIGURES)
+_COLUMNS = ", ".join(("team", "day", "script", "model", *FIGURES))
 _WITH_LOST_TRIES = f"""(
-    SELECT * FROM usage UNION ALL SELECT team, day, script, model, {", ".join(FIGURES)} FROM open_tries
+    SELECT {_COLUMNS} FROM usage UNION ALL SELECT {_COLUMNS} FROM open_tries
     WHERE boot NOT IN (SELECT boot FROM gateways WHERE state = 'live')
         AND NOT EXISTS (SELECT FROM charged_tries WHERE name = open_tries.name)
 ) used"""

@@ -41,6 +41,11 @@ class _Follower:
         self.stale = True
         self.news.set()
 
+    def lacks(self, seen: Glance) -> set[tuple[int, int]]:
+        """The stream and offset of each last piece that it has yet to get."""
+        streams = enumerate(zip(self.sent, seen.output, strict=True), 1)
+        return {(stream, last) for stream, (sent, last) in streams if last is not None and last >= sent}
+
     def add(self, pieces: Iterable[Output]) -> None:
         for piece in () if self.stale else pieces:
             if self.size < _BUFFER_BYTES:
@@ -128,17 +133,13 @@ class Followers:
             for follower in self._followers.get(run, ()):
                 if follower.stale or run not in seen or follower.base != seen[run].base:
                     follower.look_again()
-                else:
-                    followers.append((follower, zip(follower.sent.copy(), seen[run].output, strict=True)))
+                elif lasts := follower.lacks(seen[run]):
+                    followers.append((follower, lasts))
                     readers.append((run, seen[run].base, follower.sent.copy()))
         found = await self._store.more_output(readers) if readers else []
-        for (follower, streams), pieces in zip(followers, found, strict=True):
+        for (follower, lasts), pieces in zip(followers, found, strict=True):
             follower.add(pieces)
-            starts = {piece[:2] for piece in pieces}
-            lasts = {
-                (stream, last) for stream, (sent, last) in enumerate(streams, 1) if last is not None and last >= sent
-            }
-            if not lasts <= starts:
+            if not lasts <= {piece[:2] for piece in pieces}:
                 follower.look_again()
 
     def _saved(self, batch: Batch) -> None:
