@@ -49,6 +49,9 @@ A model that measured every unmarked script again found four more causes. Its ni
 | `sh` looks at `$PWD` as it starts, and Bash at `$OLDPWD`. A new file there voided every early command, if the command ran elsewhere. | That one look counts by the folder's inode, like one at the working folder | Ten converters took 6.5 to 7.2 s in five runs of twelve, and 2.1 s otherwise |
 
 Making those two folders count by their inode for any look was rejected, since `stat $OLDPWD` would then be stale.
+A model that tested these rules found two shells whose first look is the script's own, so that `test dir -nt file` was stale: one that was started without the variable, and one that
+runs a file with no `#!` itself. The look now counts by inode only if that process has the variable, and no shell started it. A kept file also missed an edit to a module that
+was loaded before it was made, and then failed at every import. It now has those modules' stamps too.
 
 Figures are seconds, with model calls of 1 s. Every output was equal to Python's, as were those of all 20 traps, before and after. No run parked.
 

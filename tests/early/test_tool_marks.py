@@ -150,7 +150,14 @@ def test_an_early_outcome_is_not_taken_once_its_file_has_changed(provider, scrip
 
 @pytest.mark.parametrize(
     ("shell", "look", "is_taken"),
-    [("sh", "true", True), ("bash", "true", True), ("bash", "test -d $OLDPWD", False), ("sh", "stat $OLDPWD", False)],
+    [
+        ("sh", "true", True),
+        ("bash", "true", True),
+        ("bash", "test -d $OLDPWD", False),
+        ("sh", "stat $OLDPWD", False),
+        ("sh", "env -u PWD sh -c 'test $0/PWD -nt /' $PWD", False),
+        ("bash", "./no_shebang", False),
+    ],
 )
 def test_a_shells_start_does_not_tie_it_to_the_folders_that_it_has_left(provider, shell, look, is_taken):
     provider.awaits = lambda: "done" in provider.prompts()
@@ -160,6 +167,8 @@ def test_a_shells_start_does_not_tie_it_to_the_folders_that_it_has_left(provider
         for name in "PWD", "OLDPWD":
             os.mkdir(name)
             os.environ[name] = os.path.abspath(name)
+        with open("no_shebang", "w") as file:
+            file.write("test $PWD/PWD -nt /"), os.chmod("no_shebang", 0o700)
         ask("first")
         open("PWD/new", "w").close(), open("OLDPWD/new", "w").close()
         text, session = subprocess.check_output([{shell!r}, "-c", {line!r}], text=True).split()

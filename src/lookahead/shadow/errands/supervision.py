@@ -304,15 +304,23 @@ class Reader(Supervisor):
         self._looks[path] = is_passage, found
 
     def starts(self) -> None:
-        self._unchecked.update((self._thread, name) for name in _CHECKED_BY)
+        """A shell whose attempt fails goes on with a script itself, and so checks nothing."""
+        checks = {(self._thread, name) for name in _CHECKED_BY}
+        self._unchecked = (
+            self._unchecked - checks if self._program() in _CHECKED_BY["PWD"] else self._unchecked | checks
+        )
+
+    def _program(self) -> bytes:
+        return os.path.basename(os.readlink(b"/proc/%d/exe" % self._thread))
 
     def _is_shells_check(self, path: bytes) -> bool:
         """Tell whether a new shell is checking a folder that its variables name, which may be no longer its own."""
         for name, shells in _CHECKED_BY.items():
             if (self._thread, name) in self._unchecked and path == os.fsencode(self._run.env.get(name, "")):
                 self._unchecked.remove((self._thread, name))
-                if os.path.basename(os.readlink(b"/proc/%d/exe" % self._thread)) in shells:
-                    return True
+                with open(f"/proc/{self._thread}/environ", "rb") as environ:  # Its parent may have changed them.
+                    if self._program() in shells and b"%b=%b" % (name.encode(), path) in environ.read().split(b"\0"):
+                        return True
         return False
 
     def changes(self, path: bytes, new_mode: int | None = None) -> int:
