@@ -85,6 +85,17 @@ def test_a_module_that_was_there_when_the_batch_was_made_is_imported_beside_it(p
     assert package.batch.read_bytes() == made
 
 
+def test_a_change_is_noticed_in_a_module_that_was_there_when_the_batch_was_made(package):
+    (package.home / "early.py").write_text("BASE = 0\n")
+    (package.home / "late.py").write_text("VALUE = 5\n")
+    source = "from lookahead.early import BASE\nfrom lookahead.outer.inner import VALUE\nimport lookahead.late\n"
+    (package.home / "outer/__init__.py").write_text(source)
+    (package.home / "outer/inner.py").write_text("from lookahead.early import BASE as VALUE\n")
+    package.check(0, "import lookahead.early")
+    (package.home / "early.py").write_text("from lookahead.late import VALUE as BASE\n")
+    package.check(5)
+
+
 def test_a_copy_of_the_package_runs_its_own_files(package, tmp_path):
     package.home = shutil.copytree(package.home, tmp_path / "second/lookahead")
     package.check(1)

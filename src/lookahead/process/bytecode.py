@@ -135,16 +135,20 @@ def import_together(batch: str, *names: str, within: str = "lookahead.") -> None
 
 
 def _read_batch(path: str) -> list[Loaded]:
-    """Empty unless it is whole and up to date, and the packages that hold its modules are in it or imported."""
+    """Empty unless it is whole and up to date, and the packages that hold its modules are in it or imported.
+
+    A module beside it that is still to be imported must be unchanged too, or it might need one before its turn.
+    """
     data = _read(path)
     if not data.startswith(_BY_TIME):
         return []
     try:
-        package, given, modules = marshal.loads(memoryview(data)[len(_BY_TIME) :])
+        package, given, modules, beside = marshal.loads(memoryview(data)[len(_BY_TIME) :])
     except (EOFError, ValueError, TypeError):
         return []
     fits = package == _PACKAGE and sys.modules.keys() >= set(given)
-    if not (fits and all(_header(source) == header for _, source, header, _ in modules)):
+    sources = *modules, *(other for other in beside if other[0] not in sys.modules)
+    if not (fits and all(_header(each[1]) == each[2] for each in sources)):
         return []
     return [loaded for loaded in modules if loaded[0] not in sys.modules]
 
@@ -154,8 +158,10 @@ def _write_batch(path: str, modules: list[Loaded]) -> None:
 
     names = {name for name, *_ in modules}
     given = sorted({name.rpartition(".")[0] for name in names} - names)
+    others = [name for name in sys.modules.keys() - names if name.startswith("lookahead.")]
+    beside = [(name, file, _header(file)) for name in others if (file := getattr(sys.modules[name], "__file__", ""))]
     try:
-        _write_atomic(path, _BY_TIME + marshal.dumps((_PACKAGE, given, modules)))
+        _write_atomic(path, _BY_TIME + marshal.dumps((_PACKAGE, given, modules, beside)))
     except OSError:
         return
 
