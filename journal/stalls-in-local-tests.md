@@ -48,3 +48,13 @@ Counting a thread that waits for a core as held up was not taken: one that spins
 | A strict `xfail` with a timeout of 1 s | By reading: a real timeout would have passed it. |
 
 One test of uploads failed once, under a pause of over 2 s in a window of a few milliseconds. It is unchanged.
+
+## What a review of these fixes found
+
+A model that had not written them found three faults. Each has a test that fails without its fix.
+
+| Fault | Now |
+|---|---|
+| A thread that never left the state of waiting for a disk, as in a `vfork` or on a dead mount, would hold a diverged replay for good. | It holds it for 600 s at most. |
+| A reader that other threads had overtaken set the patience's clock back. A wait at a queue could then ask for a negative sleep, which raises. | It is read and written with no call between, and only forwards. |
+| A standstill of 2 s between an async tool's grant and its connection took its slot: two calls under a quota of one. | The line for slots goes by the same clock. |

@@ -42,3 +42,22 @@ def test_it_outlasts_a_threads_wait_for_the_disk(machine):
     assert lasts(machine, since, most=10) == 10
     machine.state = b"S"
     assert 0 < lasts(machine, since) <= 3.125
+
+
+def test_a_thread_that_never_leaves_its_wait_for_the_disk_does_not_hold_replay_for_good(machine):
+    since, machine.state = patience.now(), b"D"
+    assert 600 < lasts(machine, since, most=1000) < 610
+
+
+def test_it_does_not_go_back_for_a_reader_that_other_threads_have_overtaken(machine, monkeypatch):
+    def overtaken():
+        monkeypatch.setattr(patience, "monotonic", lambda: machine.time)
+        real = machine.time
+        lasts(machine, 0)
+        readings.append(patience.now())
+        return real
+
+    readings = []
+    monkeypatch.setattr(patience, "monotonic", overtaken)
+    patience.now()
+    assert patience.now() == readings[0]

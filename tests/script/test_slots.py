@@ -192,10 +192,21 @@ from lookahead.script.files.tracker import Files
 delays, tool_strays = [2_500_000], Files.tool_strays
 Files.tool_strays = lambda *args: (delays and ctypes.CDLL(None).usleep(delays.pop()), tool_strays(*args))
 """
+STANDSTILL = """
+import ctypes
+from lookahead.script.calls.body import Body
+from lookahead.script.calls.slot_line import lines
+def await_slot(body, delays=[2_500_000], plain=Body.await_slot):
+    yield from plain(body)
+    if delays and asked.is_set() and body.slot.key and lines["box"].length:
+        ctypes.PyDLL(None).usleep(delays.pop()), ctypes.CDLL(None).usleep(200_000)
+Body.await_slot = await_slot
+"""
+DELAYS = {"as it is": "", "a slow disk as it connects": SLOW_DISK, "a standstill before it connects": STANDSTILL}
 
 
-@pytest.mark.parametrize("disk", ["", SLOW_DISK], ids=["as it is", "a slow disk as it connects"])
-def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box, disk):
+@pytest.mark.parametrize("delay", DELAYS.values(), ids=DELAYS)
+def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scripts, box, delay):
     source = """
         @tool(quota="box")
         async def job(client, by_socket):
@@ -216,7 +227,7 @@ def test_an_async_tool_whose_calls_differ_in_their_client_keeps_to_its_quota(scr
         asked = asyncio.Event()
         asyncio.run(main())
     """
-    run(scripts, box, disk + textwrap.dedent(source), 1)
+    run(scripts, box, delay + textwrap.dedent(source), 1)
     assert box.peak == 1
 
 

@@ -9,7 +9,7 @@ from time import monotonic
 
 from lookahead.core.errors import Unsaveable
 from lookahead.core.messages import Call, Leave, Need, Part, Put
-from lookahead.process import origin
+from lookahead.process import origin, patience
 from lookahead.process.threads import allocate_lock, are_green, get_ident, pause
 from lookahead.record import values
 from lookahead.script.calls import idle_slots
@@ -117,7 +117,7 @@ class Slot:
     def begin(self) -> None:
         """It waits no longer."""
         with (line := lines[self._call.quota]).lock:
-            line.holders[self] = monotonic()
+            line.holders[self] = patience.now()
             if times := self._times:
                 times.left = monotonic()
             line.stop_waiting(self)

@@ -15,8 +15,8 @@ from collections import defaultdict
 from contextlib import contextmanager
 from itertools import islice
 from math import inf
-from time import monotonic
 
+from lookahead.process import patience
 from lookahead.process.threads import RLock, pause
 
 TYPE_CHECKING = False
@@ -102,7 +102,7 @@ class Line:
         """A call of another quota has the rank `-inf`."""
         with self.lock:
             if spared:
-                self._behind.append((monotonic(), rank, may_wait))
+                self._behind.append((patience.now(), rank, may_wait))
                 if len(self._behind) == 1:
                     spared[0].start_thread(self._watch)
 
@@ -123,7 +123,7 @@ class Line:
         while True:
             pause(_LOOK)
             with self.lock:
-                now, self._behind = monotonic(), [one for one in self._behind if one[2]()]
+                now, self._behind = patience.now(), [one for one in self._behind if one[2]()]
                 began = {rank: since for since, rank, _ in reversed(self._behind)}  # The oldest of each rank.
                 blocked = {slot: blocked.get(slot, now) for slot in self.holders.copy() if slot.is_blocked()}
                 for slot, since in self.holders.copy().items():
