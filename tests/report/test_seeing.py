@@ -3,6 +3,8 @@
 import asyncio
 import gzip
 import json
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -14,6 +16,7 @@ from lookahead.dialects.text import answer_in, body_of, prompt_in
 from lookahead.quota.limit import Limit
 from lookahead.report.bill import bill_of
 from lookahead.report.explain import findings
+from lookahead.store.base import Kind
 from lookahead.store.record import Span
 
 
@@ -199,3 +202,17 @@ def test_a_wait_names_the_limit_that_caused_it(slots, rates, rate_wait, limit, o
     assert [finding.kind for finding in found] == ["quota", "quota", "queue"]
     assert all(f"for {limit} under the quota model" in finding.what for finding in found[:2])
     assert all(f"--quota {option} if" in finding.remedy for finding in found)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("garbage", [b"\x02junk", b"\x01\xc1"])
+def test_a_row_that_cannot_be_read_is_an_error_that_names_its_run(scripts, garbage):
+    script = scripts.write("import lookahead\nlookahead.tool(lambda: 1)()")
+    assert scripts.ahead(script, options=["--run-id", "spoilt"]).code == 0
+    assert scripts.cli("show", "spoilt").code == 0
+    with closing(sqlite3.connect(scripts.state / "runs/spoilt/record.db")) as db, db:
+        db.execute("INSERT INTO rows VALUES (?, '1', 99, ?)", (Kind.TIMELINE, garbage))
+    for command in "show", "explain":
+        done = scripts.cli(command, "spoilt")
+        assert done.code == 2 and "Traceback" not in done.stderr
+        assert done.stderr.startswith("lookahead: the record of run spoilt cannot be read: a row ")

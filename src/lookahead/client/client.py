@@ -215,7 +215,10 @@ class Client:
 
     def record(self, run_id: str, kinds: Collection[Kind] = tuple(Kind)) -> Record:
         """What is saved of a run: at least the rows of these kinds."""
-        return self._backend.record(run_id, kinds)
+        try:
+            return self._backend.record(run_id, kinds)
+        except ValueError as error:
+            raise UsageError(f"the record of run {run_id} cannot be read: {str(error) or 'a row is damaged'}") from error
 
     def timeline(self, run_id: str) -> Sequence[Span]:
         from lookahead.report.summary import timeline_of, timeline_rows
