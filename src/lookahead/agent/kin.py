@@ -15,6 +15,8 @@ from lookahead.purity import workers
 class Kin:
     """For a script that has the agent's own user and process ids. A runner has another kind for teams' scripts."""
 
+    table = ""  # Leads from the agent's /proc to the script's.
+
     def locate(self, script: int) -> None:
         """Learn the script's process id, as the agent sees it."""
 

@@ -109,6 +109,18 @@ def resident_bytes(task: Task) -> int:
     return int(sizes.split()[1]) * sysconf("SC_PAGE_SIZE") if (sizes := _read(task, "statm")) else 0
 
 
+def anonymous_bytes(task: Task) -> tuple[int, int]:
+    """Return its resident memory that no file backs, and the same with each shared page split among its users."""
+    sizes = _read(task, "smaps_rollup")
+    whole, share = (sizes.partition(name)[2].split()[:1] for name in (b"\nAnonymous:", b"\nPss_Anon:"))
+    return sum(map(int, whole)) << 10, sum(map(int, share)) << 10
+
+
+def page_faults(task: Task) -> int:
+    """Count those that needed no disk."""
+    return sum(map(int, status(task)[7:8]))
+
+
 def _read(task: Task, name: str) -> bytes:
     try:
         fd = open_fd(f"/proc/{task}/{name}", O_RDONLY)

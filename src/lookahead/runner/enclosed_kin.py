@@ -41,23 +41,23 @@ class EnclosedKin(Kin):
     """The script's processes are those of its namespace of process ids."""
 
     def __init__(self, supply: SocketSupply | None) -> None:
-        self._table, self._namespace, self._supply = "nowhere/", "", supply
+        self.table, self._namespace, self._supply = "nowhere/", "", supply
 
     def new_socket(self) -> socket.socket:
         return (self._supply.take() if self._supply else None) or super().new_socket()
 
     def locate(self, script: int) -> None:
-        self._table, self._namespace = f"{script}/root/proc/", _namespace_of(script)
+        self.table, self._namespace = f"{script}/root/proc/", _namespace_of(script)
 
     def peer(self, connection: Any) -> int:
         pid = _CREDENTIALS.unpack(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size))[0]
         return sum(proc.nested_ids(pid)[-1:]) if self._namespace and _namespace_of(pid) == self._namespace else 0
 
     def ancestors(self, pid: int) -> list[int]:
-        return proc.ancestors(pid, self._table)
+        return proc.ancestors(pid, self.table)
 
     def cancel_worker(self, pid: int) -> None:
-        task = f"{self._table}{pid:d}"
+        task = f"{self.table}{pid:d}"
         with suppress(OSError):
             if proc.status(task)[_POLICY:][:1] == [b"%d" % os.SCHED_IDLE]:
                 process = os.open(f"/proc/{task}", os.O_DIRECTORY)

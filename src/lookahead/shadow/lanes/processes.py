@@ -35,11 +35,11 @@ _CPU_SECONDS = 20
 """That a process may spend between two requests."""
 
 
-def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float) -> None:
+def serve(address: str, scene: Scene, reading: dict[int, int], megabytes: float, script: int) -> None:
     """Become the keeper. This returns only in the leader and the checker, which are then inside the sandbox."""
     sys.dont_write_bytecode = True
     role = EARLY_KEEPER if scene.lanes and scene.lanes.key else KEEPER
-    link = connect(address, Joined(role, cpu_time(), megabytes, os.getpid()))
+    link = connect(address, Joined(role, cpu_time(), megabytes, os.getpid(), script))
     doorkeeper = Doorkeeper()
     messages = receive(link, doorkeeper.serve_until_readable)
     filters: Filters = next(messages)

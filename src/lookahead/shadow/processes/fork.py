@@ -161,14 +161,15 @@ def _become_snapshot(address: str, scene: Scene, megabytes: float) -> None:
         scene.detach()
         reading = _cut_descriptors()  # The real thread is still waiting, so the offsets are those of this moment.
         sys.addaudithook(_no_threads)
+        source = megabytes, os.getppid()
         if not forking.fork():
             forking.end_if_stuck()
             if scene.lanes:
-                _import_server("lookahead.shadow.lanes.processes").serve(address, scene, reading, megabytes)
+                _import_server("lookahead.shadow.lanes.processes").serve(address, scene, reading, *source)
                 goes_on = True
             else:
                 link = connect(address, Snapshot(address))  # From now on, the agent notices if this process ends.
-                _import_server("lookahead.shadow.processes.snapshot").serve(link, address, scene, reading, megabytes)
+                _import_server("lookahead.shadow.processes.snapshot").serve(link, address, scene, reading, *source)
     finally:
         if not goes_on:
             os._exit(0)
