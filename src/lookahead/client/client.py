@@ -218,7 +218,8 @@ class Client:
         try:
             return self._backend.record(run_id, kinds)
         except ValueError as error:
-            raise UsageError(f"the record of run {run_id} cannot be read: {str(error) or 'a row is damaged'}") from error
+            fault = str(error) or "a row is damaged"
+            raise UsageError(f"the record of run {run_id} cannot be read: {fault}") from error
 
     def timeline(self, run_id: str) -> Sequence[Span]:
         from lookahead.report.summary import timeline_of, timeline_rows
