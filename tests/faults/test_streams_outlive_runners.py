@@ -217,6 +217,19 @@ for line in lines():
         ]
 
 
+def test_a_script_that_cannot_be_replayed_gathers_its_stream_through_a_pause_of_its_relay(clustered, model):
+    script = SCRIPT.format(url=f"http://127.0.0.1:{model.server_port}", prompts=["used"], use="pass")
+    clustered.options = ["--sequential"]
+    clustered.start(f"import os; print(os.getpid(), flush=True)\n{script}")
+    wait_until(lambda: "used1.1" in str(clustered.seen()))
+    clustered.nodes.signal(relays := clustered.nodes.named("relay"), signal.SIGSTOP)
+    time.sleep(8)  # Its runner and its gateway both find the relay silent in half of that.
+    clustered.nodes.signal(relays, signal.SIGCONT)
+    model.goes_on.set()
+    clustered.finish()
+    assert model.heard == ["used"]
+
+
 def test_a_dead_runners_guesses_that_a_relay_has_sent_are_hung_up_on(own_cluster, scripts):
     source = """
 import sys, urllib.request

@@ -17,7 +17,6 @@ from lookahead.core import config, wire
 from lookahead.core.membership import Identity, ticket_for
 from lookahead.core.messages import Head, Part, Request
 from lookahead.core.nodes import AwaitStream
-from lookahead.core.presence import Acknowledgements
 from lookahead.core.relaying import GO, Direction, RelayBeat, RelayHello, RelayRoll, Throb, Trace
 from lookahead.gateway.members.relays import Relays
 from lookahead.gateway.runs.outcomes import Outcomes
@@ -77,11 +76,6 @@ class End:
         self.closed, self.heard = self.loop.create_future(), self.loop.time()
         self._receive, self._inbox, self._outbox = None, deque(), deque()
         node.ends.append(self)
-
-    @property
-    def acknowledgements(self):
-        """The kernel of a paused node still answers, as does that of a node which is late."""
-        return Acknowledgements(3, 1.5) if self.world.is_cut(self.node, self.other.node) else Acknowledgements()
 
     def start(self, receive):
         self._receive = receive

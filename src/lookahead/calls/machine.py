@@ -86,11 +86,6 @@ class Machine:
         return not self.is_needed and may_go_stale(self.key)
 
     @property
-    def has_written(self) -> bool:
-        """Whether the start of its answer is in the record, as it is before any act of the script's on that."""
-        return self._written > 0
-
-    @property
     def is_unsent(self) -> bool:
         """Whether it is a side effect that has an intent, and has not left yet."""
         return self.intent is not Intent.NONE

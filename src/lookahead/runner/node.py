@@ -253,9 +253,9 @@ class Runner:
             reason = f"its record could not be read ({type(error).__name__}): see the log of {self._node.name}"
             link.channel.send(Ended(assign.run, assign.epoch, reason, blame=True, final=True))
             return
-        if stay := attempt.stay:
-            session, ticket = stay.session, self._links.tickets.for_script(assign.run, assign.epoch)
-            session.outlet = Outlets(self._exits, ticket, session.recorder, session.line, stay.may_ask_again)
+        if session := attempt.stay and attempt.stay.session:
+            ticket = self._links.tickets.for_script(assign.run, assign.epoch)
+            session.outlet = Outlets(self._exits, ticket, session.recorder, session.line)
         self._links.hold(link, attempt)
         self._attempts[attempt] = asyncio.create_task(
             attempt.run(self._workshop, link.fetch, self._harvester, self._beat)

@@ -106,11 +106,8 @@ class _Later(DirectPassage):
 
 
 class Outlets:
-    def __init__(
-        self, exits: Exits, ticket: Ticket, recorder: Recorder, line: Line, may_restart: Callable[[], bool] = bool
-    ) -> None:
-        """`may_restart` tells whether a resume would simply ask again for the script's open calls."""
-        self.ticket, self.is_closed, self.may_restart = ticket, False, may_restart
+    def __init__(self, exits: Exits, ticket: Ticket, recorder: Recorder, line: Line) -> None:
+        self.ticket, self.is_closed = ticket, False
         self._exits, self._recorder, self._line = exits, recorder, line
         self._script = ticket.run, ticket.born
         self._loop = asyncio.get_running_loop()

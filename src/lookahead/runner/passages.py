@@ -41,7 +41,6 @@ class Script(Protocol):
 
     ticket: Ticket
     is_closed: bool
-    may_restart: Callable[[], bool]
 
     def note_carrier(self, key: str, carrier: Carrier) -> asyncio.Future[None]: ...
     def note_answer(self, request: Request, part: Part, link: RelayLink) -> None: ...
@@ -210,7 +209,8 @@ class Relayed:
                 self._end(is_sure=True)
             if traced.parts:
                 return traced.parts
-            if traced.state != relaying.AT_WORK and not (traced.state == relaying.SILENT and self._is_hopeful()):
+            is_hopeful = self._purpose.is_effect or (self._count > 0 and not self._is_early)
+            if traced.state != relaying.AT_WORK and not (traced.state == relaying.SILENT and is_hopeful):
                 self._is_held = False
                 self._end(is_sure=traced.state in (relaying.UNSENT, relaying.LOST))
                 raise Undelivered(traced.state != relaying.UNSENT, may_go_on=not self._is_sure)
@@ -218,12 +218,6 @@ class Relayed:
         self._is_held = False
         self._end(is_sure=True)
         raise Undelivered(has_left=False)
-
-    def _is_hopeful(self) -> bool:
-        """Tell whether to wait for its silent relay. To give up an answer that has begun is to restart the script."""
-        if self._purpose.is_effect or self._is_early or not self._count:
-            return self._purpose.is_effect
-        return not (self._link.was_absent and self._script.may_restart())
 
     def _hang_up(self) -> None:
         """Once its script has ended, a call that the run's record may need is left to the relay."""

@@ -15,9 +15,7 @@ from typing import Any
 from lookahead.core import machine, relaying
 from lookahead.core.channel import Channel
 from lookahead.core.membership import Identity, Ticket
-from lookahead.core.presence import Standstill
 from lookahead.core.relaying import Carrier, ForScript, Linked, RelayAddress, RelayRoll, RunnerHello, Throb
-from lookahead.core.wire import fit
 
 log = logging.getLogger(__name__)
 
@@ -40,8 +38,6 @@ class RelayLink:
         self._heard_at = self._loop.time()  # Or when it was last idle, and so had nothing to say.
         self.back_at = 0.0  # When the last gap in its words ended.
         self._silence, self._checked = 0.0, channel.heard
-        self._standstill = Standstill(fit(machine.Process, address.process) if address.process else None)
-        self.was_absent = False  # When it was last silent, as `core.presence` means it. Otherwise it was only late.
 
     @property
     def is_usable(self) -> bool:
@@ -85,7 +81,6 @@ class RelayLink:
         """Silence is counted in pulses, so the time that this runner is itself held up is not blamed on the relay."""
         is_silent = self.calls and self._checked == self.channel.heard
         self._silence, self._checked = self._silence + relaying.PULSE_SECONDS if is_silent else 0.0, self.channel.heard
-        self.was_absent = bool(is_silent) and (self._standstill.look() or self.channel.acknowledgements.have_stopped)
         if self._silence > relaying.LOST_SECONDS:
             log.warning("%s is silent, with %d calls", self.address.name, len(self.calls))
             self.channel.abort()

@@ -269,12 +269,6 @@ class Stay:
     def _may_restart(self) -> bool:
         return self._steps.may_restart and self._pulled_at is None
 
-    def may_ask_again(self) -> bool:
-        """Tell whether a resume would simply ask again for the script's open calls, as it has acted on none."""
-        flights = self._needed_flights()
-        is_unused = all(it.by_node and not (it.effect or (it.owner and it.owner.machine.has_written)) for it in flights)
-        return is_unused and self._is_replayable and self._may_restart
-
     def _may_evict(self) -> bool:
         if time.monotonic() > self._evicting_until or not (self._line.leg and self._may_restart):
             return False
