@@ -1,8 +1,16 @@
-"""What keeps a failover from waiting for etcd when the primary's whole zone is lost."""
+"""A failover is quick when the primary's whole zone is lost, and patient when the primary may be only late."""
+
+import asyncio
+import math
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from support.virtual import run_virtually
 
-from lookahead.cluster import layout, leader_key, programs, settings
+from lookahead.cluster import layout, leader_key, peers, programs, settings, vigil
+from lookahead.core import presence
 
 pytestmark = pytest.mark.quick
 
@@ -22,3 +30,65 @@ async def test_a_failover_needs_no_etcd_member_of_the_primarys_zone(tmp_path, mo
     monkeypatch.setattr(programs, "postgres_folder", lambda pgdata: tmp_path)
     hosts = settings.patroni_settings(config, config.node("store3"), tmp_path, tmp_path, tmp_path)["etcd3"]["hosts"]
     assert hosts[0] == config.node("etcd3").address("client") and len(hosts) == 3
+
+
+@pytest.mark.parametrize(
+    ("primary_away", "member_away", "hosts", "is_gone_after"),
+    [
+        pytest.param((0, 1.2), (), "abc", None, id="a break of the primary"),
+        pytest.param((0, 1.2), (0, 1.2), "abb", None, id="a break of a machine that has the member too"),
+        pytest.param((0, 1.2), (-5, 60), "abc", None, id="a break long after the member's loss"),
+        pytest.param((0, 60), (), "abc", 1.6, id="the primary is lost"),
+        pytest.param((0, 60), (0, 60), "abc", 1.1, id="its zone is lost"),
+        pytest.param((0, 60), (0, 60), "aaa", 1.1, id="its zone is lost on one machine"),
+    ],
+)
+def test_the_primary_is_given_up_sooner_only_with_its_zone(
+    monkeypatch, primary_away, member_away, hosts, is_gone_after
+):
+    me, primary, member = (
+        SimpleNamespace(host=host, zone=zone, ports={"gate": away})
+        for host, zone, away in zip(hosts, "122", [(), primary_away, member_away], strict=True)
+    )
+    fault_at = math.inf
+
+    class Knock(Mock):
+        def connect_ex(self, away):
+            if away and away[0] <= time.monotonic() - fault_at < away[1]:
+                self.getpeername.side_effect = OSError
+
+    async def find(host, away, process):
+        return presence.Door(0, away, None)
+
+    async def ask(*_):
+        return Mock()
+
+    async def scenario():
+        nonlocal fault_at
+        fault_at, config = time.monotonic() + 10.15, Mock(of_role=lambda role: [member])
+        is_gone, _ = await asyncio.wait(
+            [asyncio.create_task(vigil.until_gone(None, config, me, primary, None))], timeout=20
+        )
+        return round(time.monotonic() - fault_at, 2) if is_gone else None
+
+    monkeypatch.setattr(presence, "socket", Mock(socket=lambda family: Knock()))
+    monkeypatch.setattr(presence.Door, "find", find)
+    monkeypatch.setattr(vigil, "ask", ask)
+    assert run_virtually(scenario()) == is_gone_after
+
+
+@pytest.mark.parametrize(("noticed_after", "is_hurried"), [(1.0, True), (peers.SILENCE, False)])
+def test_nodes_hurry_for_a_peer_that_is_gone_and_not_for_one_that_is_only_silent(noticed_after, is_hurried):
+    async def news_of(peer):
+        await asyncio.sleep(noticed_after)
+
+    async def tick():
+        raise StopAsyncIteration
+
+    async def scenario():
+        node = Mock(news_of=news_of, _heard={"peer": Mock(ready=True)}, _hurried_until=0.0, _tick=tick)
+        with pytest.raises(StopAsyncIteration):
+            await peers.Supervisor._listen_to(node, SimpleNamespace(name="peer"))
+        return node._hurried_until > time.monotonic()
+
+    assert run_virtually(scenario()) == is_hurried

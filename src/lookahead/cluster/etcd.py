@@ -21,6 +21,7 @@ from lookahead.cluster import programs
 from lookahead.cluster.leader_key import call_etcd, encode
 from lookahead.cluster.peers import UNREACHABLE, Supervisor
 from lookahead.core.config import Config, Node, join_address
+from lookahead.core.machine import Process
 
 _PATIENCE_TICKS = 15  # Each lasts as long as a failed health check.
 
@@ -31,6 +32,7 @@ class Member(msgspec.Struct, frozen=True):
     ticket: str  # New each time it stops, so that it founds at most one cluster with one empty disk.
     founders: tuple[str, ...]  # The tickets that its cluster was founded with. Empty while it is stopped.
     ready: bool  # Its cluster has a quorum.
+    process: Process | None = None  # Of its node.
 
 
 class EtcdNode(Supervisor[Member]):
@@ -40,13 +42,14 @@ class EtcdNode(Supervisor[Member]):
         super().__init__(config, node, Member)
         self._program = programs.etcd_program()
         self._process: asyncio.subprocess.Process | None = None
+        self._own_process = Process.current()
         self._ticket = secrets.token_hex(8)
         self._founders: tuple[str, ...] = ()
         self._ready = False
         self._failed_checks = 0
 
     async def status(self) -> Member:
-        return Member(self.node.name, self.state, self._ticket, self._founders, self._ready)
+        return Member(self.node.name, self.state, self._ticket, self._founders, self._ready, self._own_process)
 
     async def step(self) -> bool:
         if programs.is_running(self._process):

@@ -202,8 +202,9 @@ class Supervisor(ABC, Generic[_S]):
 
     async def _listen_to(self, peer: Node) -> None:
         while True:
-            status = await self.news_of(peer)
-            if status is None and (before := self._heard.get(peer.name)) and before.ready:
+            asked_at, status = time.monotonic(), await self.news_of(peer)
+            is_gone = status is None and time.monotonic() < asked_at + SILENCE  # Mere silence may be lateness.
+            if is_gone and (before := self._heard.get(peer.name)) and before.ready:
                 self._hurried_until = time.monotonic() + _HURRY_SECONDS
             self._heard[peer.name] = status
             if status is None or not status.ready:

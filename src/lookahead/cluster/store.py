@@ -18,9 +18,9 @@ from lookahead.cluster.peers import SILENCE, TICK, UNREACHABLE, Supervisor, answ
 from lookahead.cluster.postgres import Postgres
 from lookahead.cluster.room import Room
 from lookahead.cluster.rules import NOTHING, Position, Replica
+from lookahead.cluster.vigil import until_gone
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
-from lookahead.core.presence import Door
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_STEPS = 4  # Replicas that share a disk have all said that it is full by then.
@@ -119,7 +119,7 @@ class StoreNode(Supervisor[Replica]):
             self._followers.update(other.name for other in self.others())
 
     async def news_of(self, peer: Node) -> Replica | None:
-        """Every run waits for the primary, so it counts as gone as soon as it is absent, as `core.presence` means."""
+        """Every run waits for the primary, so it counts as gone as soon as `cluster.vigil` finds it absent."""
         asking, vigil = asyncio.create_task(super().news_of(peer)), self._vigils.get(peer.name)
         try:
             await asyncio.wait([asking, vigil or asking], return_when=asyncio.FIRST_COMPLETED)
@@ -129,7 +129,8 @@ class StoreNode(Supervisor[Replica]):
         if vigil and (vigil.done() or not (news and news.primary)):
             self._vigils.pop(peer.name).cancel()
         elif news and news.primary and not vigil:
-            self._vigils[peer.name] = asyncio.create_task(_until_absent(peer, news.process))
+            watch = until_gone(self.session, self.config, self.node, peer, news.process)
+            self._vigils[peer.name] = asyncio.create_task(watch)
         return news
 
     async def step(self) -> bool:
@@ -497,12 +498,6 @@ class StoreNode(Supervisor[Replica]):
                 return answer(me)
             await asyncio.sleep(TICK / 8)
         raise web.HTTPConflict
-
-
-async def _until_absent(node: Node, process: Process | None) -> None:
-    while not (door := await Door.find(node.host, node.ports["gate"], process)):
-        await asyncio.sleep(SILENCE)
-    await door.until_absent()
 
 
 def _is_going(task: asyncio.Task[None] | None) -> bool:

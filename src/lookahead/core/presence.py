@@ -13,6 +13,7 @@ from __future__ import annotations
 import asyncio
 import socket
 import struct
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -101,13 +102,22 @@ class Door:
         while self._knocks:
             self._knocks.pop().close()
 
-    async def until_absent(self) -> None:
+    async def until_absent(self, looks: int = LOOKS, witnesses: Sequence[Door] = ()) -> None:
+        """Wait for so many `looks` to find it absent, or for `LOOKS` if a witness has gone at the same time.
+
+        Witnesses may be added meanwhile.
+        """
         try:
-            while not self.is_absent:
+            while self._unanswered < looks and not any(map(self._has_gone_with, witnesses)):
                 await asyncio.sleep(LOOK_SECONDS)
-                self.knock()
+                for door in self, *witnesses:
+                    door.knock()
         finally:
-            self.leave()
+            for door in self, *witnesses:
+                door.leave()
+
+    def _has_gone_with(self, other: Door) -> bool:
+        return self.is_absent and other.is_absent and other._unanswered <= self._unanswered + 1
 
 
 def _is_connected(knock: socket.socket) -> bool:
