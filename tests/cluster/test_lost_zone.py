@@ -92,3 +92,12 @@ def test_nodes_hurry_for_a_peer_that_is_gone_and_not_for_one_that_is_only_silent
         return node._hurried_until > time.monotonic()
 
     assert run_virtually(scenario()) == is_hurried
+
+
+@pytest.mark.parametrize(("own_delay", "news"), [(0.0, None), (0.5, "well")])
+def test_a_node_that_was_held_up_itself_asks_again_before_it_counts_a_peer_as_gone(monkeypatch, own_delay, news):
+    async def ask(session, node, path, kind):
+        return "well" if path == "status" else await asyncio.sleep(peers.SILENCE + own_delay)
+
+    monkeypatch.setattr(peers, "ask", ask)
+    assert run_virtually(peers.Supervisor.news_of(Mock(), "peer")) == news

@@ -92,7 +92,10 @@ class Supervisor(ABC, Generic[_S]):
 
     async def news_of(self, peer: Node) -> _S | None:
         """Wait for a peer's next word. Return None if it counts as gone."""
-        return await ask(self.session, peer, "news", self._status_type)
+        asked_at, news = time.monotonic(), await ask(self.session, peer, "news", self._status_type)
+        if news is None and time.monotonic() > asked_at + SILENCE + TICK / 2:  # It is this node that was held up.
+            return await ask(self.session, peer, "status", self._status_type)
+        return news
 
     def others(self) -> list[_S]:
         """The last word of each peer that is answering."""
