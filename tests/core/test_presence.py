@@ -106,3 +106,11 @@ def test_others_hear_that_a_node_lags_two_periods_before_it_would_move_its_work(
         lag.observe(*period)
         seen.append((bool(lag.to_report), bool(lag.seconds)))
     assert seen == [(False, False), (True, False), (True, False), (True, True)]
+
+
+def test_a_stopped_process_is_seen_though_it_is_another_users(sleeper):
+    """Under root, a store node runs as another user than the rest of its zone."""
+    me = Process.current()
+    standstill = Standstill(me._replace(pid=sleeper.pid, table=me.table + "1"))
+    sleeper.send_signal(signal.SIGSTOP)
+    wait_until(standstill.look)

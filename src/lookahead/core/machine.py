@@ -77,7 +77,8 @@ class Process(NamedTuple):
 
     def stopped_after(self) -> float | None:
         """Return the CPU seconds that it has used, if it is on this machine and a signal has stopped it."""
-        if self.table != _table() or proc.status(self.pid)[:1] != [b"T"]:
+        is_here = self.table.rpartition("/")[0] == _table().rpartition("/")[0]  # It may be another user's.
+        if not is_here or proc.status(self.pid)[:1] != [b"T"]:
             return None
         return proc.cpu_seconds(self.pid)[0]
 
