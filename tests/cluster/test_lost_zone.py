@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from support.virtual import run_virtually
 
-from lookahead.cluster import layout, leader_key, peers, programs, settings, vigil
+from lookahead.cluster import layout, leader_key, peers, programs, settings, store, vigil
+from lookahead.cluster.rules import Position, Replica
 from lookahead.core import presence
 
 pytestmark = pytest.mark.quick
@@ -101,3 +102,38 @@ def test_a_node_that_was_held_up_itself_asks_again_before_it_counts_a_peer_as_go
 
     monkeypatch.setattr(peers, "ask", ask)
     assert run_virtually(peers.Supervisor.news_of(Mock(), "peer")) == news
+
+
+@pytest.mark.parametrize("is_at_gate", [False, True])
+@pytest.mark.parametrize(
+    ("word", "is_absent", "quiet", "gives_up"),
+    [
+        pytest.param(Replica("store1"), False, 0.1, False, id="its server is too busy to answer its node"),
+        pytest.param(None, False, 2.0, False, id="its node is too busy to answer"),
+        pytest.param(None, True, 0.1, False, id="knocks are lost and its log is not"),
+        pytest.param(None, True, 1.0, True, id="it is gone"),
+        pytest.param(Replica("store1"), False, peers.SILENCE, True, id="its server hangs"),
+        pytest.param(Replica("store1"), False, None, True, id="its server has ended"),
+        pytest.param(Replica("store1", position=Position(2, 9)), False, 0.1, True, id="it is a standby now"),
+    ],
+)
+async def test_a_standby_gives_up_no_primary_that_still_sends_its_log(
+    tmp_path, monkeypatch, is_at_gate, word, is_absent, quiet, gives_up
+):
+    config, at = layout.create(tmp_path, runners=1), Position(2, 10)
+    me = Replica("store2", position=at, source=0, quiet=quiet)
+    postgres = Mock(empty=False, promised=2, read=AsyncMock(return_value=me))
+    monkeypatch.setattr(store, "Postgres", lambda *_: postgres)
+    monkeypatch.setattr(store, "Room", lambda _: Mock(lacks=bool, is_nearly_full=bool))
+    monkeypatch.setattr(peers, "ask", AsyncMock(return_value=word))
+    node = store.StoreNode(config, config.node("store2"))
+    node._trusted, node._patroni = True, None if is_at_gate else Mock(returncode=None)
+    node._claim = node._compare_disks = give_up = AsyncMock()
+    node._vigils["store1"] = watch = asyncio.get_running_loop().create_future()
+    if is_absent:
+        watch.set_result(None)
+    async with node.session:
+        node._heard["store1"] = await node.news_of(config.node("store1"))
+        node._heard["store3"] = Replica("store3", position=at, trusted=True, managed=True)
+        await node.step()
+    assert give_up.called == gives_up

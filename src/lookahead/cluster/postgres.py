@@ -29,6 +29,7 @@ select not pg_is_in_recovery(),
        current_setting('primary_conninfo'),
        (select format('host=%L port=%L', sender_host, sender_port) from pg_stat_wal_receiver),
        (select status from pg_stat_wal_receiver),
+       (select extract(epoch from clock_timestamp() - last_msg_receipt_time)::float8 from pg_stat_wal_receiver),
        exists (select from pg_stat_database where checksum_failures > 0)
            or exists (select from {scrub.REPORTS}),
        exists (select from pg_stat_activity where wait_event_type = 'IO' and wait_event ~* '^wal(write|sync|init)'),
@@ -334,7 +335,7 @@ class Postgres:
                 self._login(self._node), replication="database", autocommit=True, prepare_threshold=None
             )
         # In this order, a promotion between the two cannot show a primary on its old timeline.
-        primary, waits_for, wanted, receiving, link, damaged, writing, readers = (await self._rows(_STATE))[0]
+        primary, waits_for, wanted, receiving, link, quiet, damaged, writing, readers = (await self._rows(_STATE))[0]
         # Read any earlier, this could be from before the replay ran out of log.
         [(replayed,)] = await self._rows("select pg_last_wal_replay_lsn()::text")
         system, timeline, flushed, _ = (await self._rows("IDENTIFY_SYSTEM"))[0]
@@ -349,6 +350,7 @@ class Postgres:
             damaged=damaged,
             writing=writing,
             readers=tuple(readers),
+            quiet=quiet if link == "streaming" else None,
             history=self._history(int(timeline)) if primary else {},
             system=int(system),
             source=None if primary or not sources else sources.pop() if len(sources) == 1 else UNKNOWN_SOURCE,

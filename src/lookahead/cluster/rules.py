@@ -44,7 +44,7 @@ class Replica(msgspec.Struct, frozen=True):
     managed: bool = False  # It has passed the gate, and Patroni runs it.
     ready: bool = False  # Managed, and on the primary's timeline.
     promoting: bool = False
-    sees_primary: bool = False
+    sees_primary: bool = False  # By that one's word, or by its stream.
     damaged: bool = False  # Its tables have a page that is changed or lost.
     full: bool = False  # Its disk has no room for them to grow.
     process: Process | None = None  # Of its node.
@@ -53,6 +53,7 @@ class Replica(msgspec.Struct, frozen=True):
     suspects: dict[str, int] = {}  # How many of its copies from each other replica have gone wrong.
     writing: bool = False  # Its server is waiting for the disk to take some of its log.
     readers: tuple[str, ...] = ()  # Whoever takes its log from it.
+    quiet: float | None = None  # If it is streaming: the seconds since its source last sent anything.
 
 
 def newest_timeline(replicas: Sequence[Replica]) -> int:
@@ -106,6 +107,14 @@ def may_lead(me: Replica, voters: Sequence[Replica]) -> bool:
     if any(voter.position is not None and voter.position > me.position for voter in voters):
         return False
     return any(voter.trusted and _is_not_ahead(voter, me) for voter in voters) or holds_everything(me, voters)
+
+
+def is_fed(me: Replica, source: Replica | None, patience: float) -> bool:
+    """Whether a primary that has not said how it is still sends its log, and so is only late.
+
+    `source` is the last word of the replica that I stream from, if its node answers.
+    """
+    return me.quiet is not None and 0 <= me.quiet < patience and (source is None or source.position is None)
 
 
 def should_claim(me: Replica, others: Sequence[Replica]) -> bool:

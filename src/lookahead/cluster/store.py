@@ -15,12 +15,13 @@ from msgspec.structs import replace
 from lookahead.cluster import log_files, programs, rules, settings
 from lookahead.cluster.leader_key import LeaderKey
 from lookahead.cluster.peers import SILENCE, TICK, UNREACHABLE, Supervisor, answer, ask, log, write_if_changed
-from lookahead.cluster.postgres import Postgres
+from lookahead.cluster.postgres import UNKNOWN_SOURCE, Postgres
 from lookahead.cluster.room import Room
 from lookahead.cluster.rules import NOTHING, Position, Replica
 from lookahead.cluster.vigil import until_gone
 from lookahead.core.config import Config, Node
 from lookahead.core.machine import Process
+from lookahead.core.presence import ABSENT_SECONDS
 
 _STUCK_TICKS = round(15 / TICK)  # Counted in ticks, so that time spent frozen does not count.
 _FULL_STEPS = 4  # Replicas that share a disk have all said that it is full by then.
@@ -29,7 +30,7 @@ _ELECTION_SECONDS = 5.0
 _CLEAN_STOP_SECONDS = 10.0
 _RETRY_COPY_SECONDS = 2.0
 _THIRD_SECONDS = 10.0  # For a replica that is answering to catch up. Without it, a whole copy replaces a rewind.
-_CHECKING = "checking its disk"
+_CHECKING, _LATE = "checking its disk", "waiting for word from the primary"
 _INSPECT_SECONDS = 6 * 3600.0
 _SLOT_SECONDS = 5.0
 _MEND_AGAIN_SECONDS = 3600.0  # Damage that a new copy still has is on every disk, and another copy would do no better.
@@ -73,6 +74,7 @@ class StoreNode(Supervisor[Replica]):
         self._doubts_indexes = False  # A damaged primary has given way.
         self._process = Process.current()
         self._vigils: dict[str, asyncio.Task[None]] = {}  # For a peer that is the primary. It ends if that is absent.
+        self._absent: set[str] = set()  # The peers whose vigil has ended, until their next word.
         self.app.router.add_post("/vote", self._vote)
         self.app.router.add_post("/elect", self._elect)
         self.app.router.add_post("/suspect", self._hear_suspicion)
@@ -108,8 +110,14 @@ class StoreNode(Supervisor[Replica]):
             disk="empty" if empty else "broken" if self._failed_starts >= _STARTS and me.position is None else "used",
             managed=programs.is_running(self._patroni),
             ready=in_step and self.state in ("primary", "standby"),
-            sees_primary=primary is not None,
+            sees_primary=primary is not None or self._is_fed(me),
         )
+
+    def _is_fed(self, me: Replica) -> bool:
+        if me.source is None or me.source == UNKNOWN_SOURCE:
+            return False
+        name = self.config.of_role("store")[me.source].name
+        return rules.is_fed(me, self._heard.get(name), ABSENT_SECONDS if name in self._absent else SILENCE)
 
     def _note_followers(self, me: Replica) -> None:
         if me.primary:
@@ -126,6 +134,10 @@ class StoreNode(Supervisor[Replica]):
             news = asking.result() if asking.done() else None
         finally:
             asking.cancel()
+        if news:
+            self._absent.discard(peer.name)
+        elif vigil and vigil.done():
+            self._absent.add(peer.name)
         if vigil and (vigil.done() or not (news and news.primary)):
             self._vigils.pop(peer.name).cancel()
         elif news and news.primary and not vigil:
@@ -149,6 +161,8 @@ class StoreNode(Supervisor[Replica]):
             await self._return_to_gate("Patroni has ended" if self._postgres.started else "PostgreSQL has ended")
         elif primary is not None and await self._is_confirmed(primary, others):
             await self._catch_up(me, others, primary)
+        elif primary is None and me.sees_primary:
+            self.say(_LATE)
         else:
             await self._compare_disks(me, others)
         return me.ready and not self._still_ticks
@@ -377,6 +391,8 @@ class StoreNode(Supervisor[Replica]):
                 self.say("held up by its disk")
             elif self.state in ("primary", "standby") or await self._patroni_answers():
                 self.say("primary" if me.primary else "standby")
+        elif any(replica.sees_primary for replica in (me, *others)):
+            self.say(_LATE)
         elif time.monotonic() > self._next_claim and rules.should_claim(me, others):
             await self._claim(others)
         elif not any(other.trusted for other in others) and self.absent():

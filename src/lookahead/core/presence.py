@@ -22,6 +22,7 @@ from lookahead.core.machine import Process
 LOOK_SECONDS = 0.25
 LOOKS = 4
 """So many looks in a row must find a node absent. Each is a new try, so a lost packet or two decide nothing."""
+ABSENT_SECONDS = LOOKS * LOOK_SECONDS
 
 _FIND_SECONDS = 3.0
 _TCP_INFO = struct.Struct("2xB53xI8xI")  # Of Linux's struct tcp_info: tcpi_retransmits, _last_ack_recv and _rtt.
@@ -41,7 +42,7 @@ class Acknowledgements(NamedTuple):
 
     @property
     def have_stopped(self) -> bool:
-        return self.resent > 1 and self.quiet >= LOOKS * LOOK_SECONDS
+        return self.resent > 1 and self.quiet >= ABSENT_SECONDS
 
 
 class Standstill:
