@@ -21,7 +21,7 @@ A connection has one end, and a third of those ends are in the zone. Sending fro
 
 | Step | Seconds | What changed |
 |---|---|---|
-| The standbys find the primary absent | 1.5 to 1.75; now 1.0 to 1.25 | Four knocks, as for any node, where there were six. A break of 1.0 to 1.5 s now costs a failover. |
+| The standbys find the primary absent | 1.5 to 1.75; now 1.0 to 1.25 | Four knocks, where there were six, if the zone's etcd member has gone too. |
 | One of them takes the key | About 0.2 more; now 0.05 to 0.2 | Ticks are 40 ms for a second after a peer has gone. |
 | Patroni sees that | 0 to 1.3 more; now none | Every Patroni used the first etcd member, which shared a zone with the first primary, and took 1.3 s to leave it. Each now begins with its own zone's. The primary's node moves etcd's leader to another zone. |
 | The vote and the promotion | 0.35 to 0.55 | Nothing |
@@ -44,13 +44,37 @@ A gateway now deposes all in one statement with one sweep, frees all shares in a
 The 3,914 slots that stayed held for 97 s were the rule at work: the lease, and 1.5 times the longest call.
 The old primary took three minutes to rewind. It forces a checkpoint on the new one, and reads from it.
 
+## A primary that is only late
+
+At `42fd80e6` on real machines, a burst kept the primary's machine 96% busy. Every ten seconds or so its node's query for the server's position took over 1.9 s.
+The node then said that it had no primary, and the seventh or so time a standby took over. The rewind and the catching up took minutes. The fault is older than the faster failover.
+
+A standby now makes no claim while it or the other standby is still sent the log: within the last 2.5 s, or 1 s if the primary was found absent. One at the gate keeps its stream meanwhile.
+To report the last known position instead would be unsafe, since a replica discards its disk by the primary's position. The change has not been run on real machines.
+
+A model that tested the change stopped processes of a real store on one machine, and counted failovers.
+
+| What stood still | `bed7727a` | With four knocks, and 40 ms ticks at any silence | Now |
+|---|---|---|---|
+| The node's queries for 6 s, while the primary commits | 2 of 4 | 9 of 20 † | 0 of 20 |
+| The primary, for 1.3 s | 0 of 6 | 6 of 6 | 0 of 15 |
+| The primary and its zone's etcd member, for 1.3 s | | | 8 of 10, as is meant |
+| Both standbys, for 3 s | 2 of 26 | 0 of 26 | 0 of 30 |
+| Every node, for 3 s | 0 of 10 | 0 of 10 | 0 of 10 |
+| One etcd member for 6 s, or all for 8 s | 0 of 5 | 0 of 5 | |
+
+† With the other changes of this section, which do not bear on it.
+
+- The primary alone gets six knocks again. An etcd member on the primary's own machine is no evidence of a lost zone, so such a cluster takes 0.5 s longer to fail over.
+- A node whose own timer was late asks again before it counts a peer as gone. Ticks are not hurried for mere silence.
+
 ## A silent relay
 
-A stream that had begun waited 60 s for a silent relay, whatever the script had done with it. It now waits only if a restart could park the run, or the relay may be merely late.
-The script restarts if the runner's kernel finds the relay absent, the gateway cannot hear it either, and no part of any open answer has been written to the record.
-On the virtual clock that is after 3 to 4.5 s. A real script whose relay was frozen ended 7.1 s later.
+A stream that has begun waits 60 s for a silent relay. **We tried** to restart a script that had only gathered it as soon as the relay was found absent, after 3 to 4.5 s: see `05499ee6`.
+A script that had printed its process id then parked when its relay was paused for 8 s, which it had survived before. So that was taken back.
 
-There is no trial replay first, since one cannot end at a call that is already in the trail. So a script that no known sign shows to be unfit for replay can park, as after its relay's death.
+A trial replay cannot make it safe. It would have to stop at the open call, and a resume makes its last checks only at the first new one.
+A lost zone gains little from it, since runners prefer their own zone's relays.
 
 ## Orphans
 

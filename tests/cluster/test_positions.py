@@ -19,7 +19,7 @@ async def test_a_settled_replica_gives_the_position_at_which_its_replay_ended(tm
         position = "0/20" if "wait_event" in "".join(asked).rpartition("replay_lsn")[0] else "0/10"
         replayed = [position] * ("replay_lsn" in query)
         if "wait_event" in query:
-            return [(False, *replayed, "RecoveryRetrieveRetryInterval", "", None, None, False, False, [])]
+            return [(False, *replayed, "RecoveryRetrieveRetryInterval", "", None, None, None, False, False, [])]
         return [replayed or ("7", 1, "0/20", None)]
 
     server = Postgres(config, config.node("store1"), tmp_path)
