@@ -82,7 +82,8 @@ async def test_the_next_attempt_asks_again_for_an_unsaved_answer_that_was_in_the
     first = await attempt(hub)
     first.earn(1)
     first.guess(STORED)
-    await until(lambda: first.arrived[STORED])
+    # The entry goes by the line, so it may come a turn of the loop after the answer.
+    await until(lambda: first.arrived[STORED] and list(tmp_path.iterdir()))
     assert len(list(tmp_path.iterdir())) == 1
     store.open.clear()
     first.need(STORED)
