@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import datetime
+import json
 import sqlite3
 from pathlib import Path
 
@@ -15,6 +17,8 @@ from lookahead.core.errors import UsageError
 from lookahead.core.settings import run_folder
 from lookahead.store import migrations, sqlite
 from lookahead.store.base import Batch, Kind, Row
+from lookahead.store.schema import Schema
+from lookahead.store.usage import FIGURES, Usage
 
 RESULT = Row(Kind.RESULT, "key", 0, b"answer")
 STEPS = migrations.steps("postgres")
@@ -75,6 +79,28 @@ async def test_a_step_that_needs_a_stop_waits_for_older_gateways_and_shuts_them_
     with pytest.raises(UsageError, match=f"tables are version {len(STEPS) + 1}"):
         async with joined(replicas.conninfo(database)):
             pass
+
+
+async def test_usage_and_open_tries_outlast_an_upgrade_and_rows_lost_before_it_are_put_back(replicas, monkeypatch):
+    database, released = replicas.new_database(), STEPS[: migrations.number_of("350_tries_at_runners.sql")]
+    with monkeypatch.context() as patch:
+        patch.setattr(migrations, "steps", lambda _: released)
+        replicas.sql(Schema().program, database)
+    line = dict.fromkeys(FIGURES, 1) | {"team": "team", "script": "kept", "model": "model", "charged": 0}
+    used = [line, line | {"script": "lost", "tokens": 20}, line | {"tokens": 300, "open": "try", "boot": "old"}]
+    replicas.sql("INSERT INTO teams (name) VALUES ('team')", database)
+    replicas.sql(f"SELECT report_usage('old', 1, '{json.dumps(used)}', '[]')", database)
+    no_triggers = "SET session_replication_role = replica"
+    replicas.sql(f"{no_triggers}; DELETE FROM usage WHERE script = 'lost'; DELETE FROM spending", database)
+
+    async with joined(replicas.conninfo(database)) as store:
+        assert replicas.sql("SELECT mend_from_spares()", database) == [("usage",), ("spending",)]
+        usage = Usage(store.primary, "a")
+        await usage.report([line | {"tokens": 4000}], [])
+        totals = await usage.totals("team", datetime.date.min, ["script"])
+    assert {each["script"]: each["tokens"] for each in totals} == {"kept": 4301, "lost": 20}
+    assert replicas.sql("SELECT sum(tokens) FROM spending WHERE period = 'month'", database) == [(4021,)]
+    assert replicas.sql("SELECT lost_rows('usage'), lost_rows('spending')", database) == [(0, 0)]
 
 
 @pytest.mark.parametrize("is_new", [True, False])
