@@ -4,7 +4,7 @@ Each script is a chain of model calls through the openai SDK, of which every oth
 quarters of a quota that is not cancellable. A run's loss is how much longer it took than its calls, less the usual gaps
 between them. Every answer is checked. The faults are those of `lookahead chaos faults`, and need what that needs.
 
-    python benchmarks/fault_table.py                       # the table of docs/benchmarks.md
+    python benchmarks/fault_table.py                       # the table of journal/the-manual.md
     python benchmarks/fault_table.py unplug:runner --logs  # with the nodes' logs, timed from the fault
 """
 

@@ -13,7 +13,7 @@ from lookahead.client import Conflict
 SESSIONS = "SELECT 1 FROM pg_stat_activity WHERE application_name LIKE 'gateway%'"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See docs/known-issues.md.")
 def test_a_restored_run_is_not_settled_while_its_script_lives_on_a_silent_runner(start_cluster, scripts, tmp_path):
     cluster, file = start_cluster("--gateways=1", "--runners=1"), tmp_path / "store.backup"
     client = Client(cluster.config)

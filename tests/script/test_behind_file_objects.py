@@ -86,7 +86,7 @@ def test_readinto_takes_and_refuses_what_it_does_under_python(attempts):
     assert attempts.finish(stdin="abcdefgh") == expected.stdout != ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_truncation_after_a_resume_counts_beside_an_open_file_that_appends(attempts, tmp_path):
     first, second = "file = open('f', 'w+'); file.write('abcd'); file.flush()", "other = open('f', 'a')"
     check(attempts, tmp_path, f"{first}\n{second}; other.write('e'); other.flush()\nstep()\ncrash()\nfile.truncate(2)")

@@ -10,7 +10,7 @@ import pytest
 
 from lookahead.script.children.proc_looks import ProcLooks
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 HEAD = """
 import posix, select, sqlite3, subprocess
 from pathlib import Path
@@ -143,7 +143,7 @@ go(), child.wait()
     assert attempts.finish() == "b'soon\\n'\n"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="See the README's known issues. It takes a race.")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="See docs/known-issues.md. It takes a race.")
 def test_a_commands_two_streams_come_in_their_order(attempts):
     source = """
 line = "printf a; printf b >&2; until [ -e go ]; do sleep 0.01; done; printf c"

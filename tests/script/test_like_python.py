@@ -227,7 +227,7 @@ def test_an_error_that_is_false_is_shown_as_under_python(scripts):
     assert scripts.ahead(script).stderr == scripts.plain(script).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_library_of_the_runtimes_gives_way_to_one_that_the_script_puts_on_its_path(scripts, tmp_path):
     (tmp_path / "msgpack.py").write_text("print('vendored')")
     scripts.same(scripts.write(f"import sys\nsys.path.insert(0, {str(tmp_path)!r})\nimport msgpack"))

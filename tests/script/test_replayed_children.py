@@ -2,7 +2,7 @@
 
 import pytest
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 HEAD = """
 import fcntl, posix, resource, select, subprocess, termios
 from pathlib import Path

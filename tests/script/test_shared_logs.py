@@ -2,7 +2,7 @@
 
 import pytest
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 HEAD = """
 import posix, select, subprocess, tempfile, threading
 from concurrent.futures import ThreadPoolExecutor

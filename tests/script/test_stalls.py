@@ -90,7 +90,7 @@ def test_any_wait_beside_a_call_is_drawn_out_by_the_time_that_it_is_owed():
     assert stalls.outwait(over(link), 1e5, lambda more: more == 7)
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 
 
 @pytest.mark.parametrize(

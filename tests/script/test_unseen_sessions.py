@@ -106,7 +106,7 @@ stop()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_real_redis_behind_a_wrapped_connection_is_not_taken_for_one_in_memory(attempts, cache):  # noqa: F811
     attempts.write(HEAD + WRAPPED)
     if (crashed := attempts.run(env={"PORT": str(cache.port), "CRASH": ""})).code != -9:
