@@ -65,3 +65,5 @@ is full at about 250 calls a second. At 2,000 in flight, the collector and the t
 Replay, at about 10 ms a call, beats asking again only up to about 100 calls of 1 s at once. That of POSTs and of wide thread pools takes 21 and 24 ms a call.
 
 An exchange that runs on the loop's own thread would save the thread and its handovers. It was not tried: the step engine tells ordered steps from others by their thread.
+
+Counted by a profile hook over all threads, a replay of 20 requests at once makes 89,000 calls and returns, where plain Python makes 31,000 to ask them.

@@ -434,3 +434,10 @@ def test_an_idle_link_carries_all_news_and_every_other_repeat():
     for _ in range(3):
         link.beat(Beat(4))
     assert [beat.running for beat in sent] == [1, 1, 2, 3, 4, 4, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume is sent all of standard output in one message")
+async def test_a_script_may_print_past_64_mib(gateway):
+    attempt = gateway.start("for _ in range(68): print('x' * 999_999)")
+    assert (await attempt.end()).code == 0
+    assert len(attempt.text()) == 68_000_000

@@ -203,3 +203,42 @@ def test_lateness_does_not_pass_a_deadline_by_the_clock_unseen(attempts):
     with HoldingServer() as server:
         outcome = attempts.run(env={"URL": server.url})
     assert (outcome.code, outcome.stdout) in ((0, "in time\n"), (75, ""))
+
+
+# It counts the function calls and returns of all its threads, for a crowd of requests.
+COUNTED = """
+import asyncio, itertools, threading
+import aiohttp
+
+async def main():
+    async with aiohttp.ClientSession(os.environ["URL"]) as session:
+
+        async def ask(number):
+            async with session.get(f"/quick/{number}") as reply:
+                return await reply.text()
+
+        await asyncio.gather(*map(ask, range(20)))
+
+events = itertools.count()
+for install in threading.setprofile, sys.setprofile:
+    install(lambda *_: next(events))
+asyncio.run(main())
+sys.setprofile(None)
+work = next(events)
+note("asked")
+crash()
+print(work)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each replayed request has a thread, and a turn to await")
+def test_replaying_a_crowd_takes_less_work_than_asking_again(attempts):
+    attempts.write(COUNTED)
+    with HoldingServer() as server:
+        env = {"URL": server.url}
+        asked = attempts.scripts.plain(attempts.path, **attempts.how(env))
+        attempts.run(*OPTIONS, env=env | {"CRASH": ""})
+        replayed = attempts.run(*OPTIONS, env=env)
+    if len(server.events) != 40:
+        raise RuntimeError(replayed.stderr)
+    assert int(replayed.stdout) < int(asked.stdout)
