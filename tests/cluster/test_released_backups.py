@@ -17,6 +17,7 @@ from lookahead.core.config import load
 
 RELEASED = Path(__file__).with_name("released")
 SECRET = "the-secret-of-the-stored-cluster"
+FOREVER = "keep_runs_hours = inf\n"  # The stored runs grow older each day.
 
 
 def check_runs(cluster):
@@ -30,7 +31,7 @@ def check_runs(cluster):
     assert client.wait("cancelled").stdout.endswith(b"told\nended\n")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_a_released_backup_is_restored_after_a_rotation(tmp_path, release):
     file = RELEASED / f"{release}.backup"
     with closing(Replicas()) as replicas:
@@ -40,7 +41,7 @@ def test_a_released_backup_is_restored_after_a_rotation(tmp_path, release):
             subprocess.run([postgres_folder() / "pg_dump", *options, replicas.conninfo("postgres")], check=True)
         store = replicas.conninfo(replicas.new_database())
         config = layout.create(tmp_path / "cluster", runners=1, gateways=1, postgres=store)
-        Path(config.path).write_text(Path(config.path).read_text().replace(config.secret, SECRET))
+        Path(config.path).write_text(FOREVER + Path(config.path).read_text().replace(config.secret, SECRET))
         Cluster(tmp_path / "cluster").command("rotate-secret")
         Cluster(tmp_path / "cluster").command("restore", file)
         with running_cluster(tmp_path / "cluster") as cluster:
@@ -54,7 +55,7 @@ def client_of_store(backup, folder):
         options = ["--no-owner", f"--dbname={replicas.conninfo('postgres')}", RELEASED / backup]
         subprocess.run([postgres_folder() / "pg_restore", *options], check=True)
         config = layout.create(folder, runners=1, gateways=1, postgres=replicas.conninfo("postgres"))
-        Path(config.path).write_text(Path(config.path).read_text().replace(config.secret, SECRET))
+        Path(config.path).write_text(FOREVER + Path(config.path).read_text().replace(config.secret, SECRET))
         with running_cluster(folder) as cluster:
             yield Client(cluster.config)
 
@@ -78,7 +79,7 @@ def test_a_released_cluster_toml_starts_as_it_is_and_takes_an_archive(tmp_path):
     free, released = (tomlkit.parse(file.read_text()) for file in (path, RELEASED / "0.3.0.toml"))
     for name, node in released["nodes"].items():
         node.update({key: free["nodes"][name][key] for key in node if key.endswith("_port")})
-    path.write_text(tomlkit.dumps(released))
+    path.write_text(FOREVER + tomlkit.dumps(released))
     with running_cluster(tmp_path / "cluster") as cluster:
         assert not load(path).of_role("archive")
         assert cluster.command("add-archive") == "archive1\n"

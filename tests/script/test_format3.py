@@ -1,7 +1,7 @@
-"""Local runs that 0.3.0 left interrupted end as under plain Python and repeat nothing, or park for lack of proof.
+"""Local runs that a release left interrupted end as under plain Python and repeat nothing, or park for lack of proof.
 
-`format3.json` has each one's trail, results and files. To make it: `python THIS_FILE /path/to/0.3.0/bin/lookahead`,
-with `tests` on PYTHONPATH. The record of `SHARED_LOG` is from 86da5a3f.
+`formatN.json` has the trail, results and files of each, from release 0.N.0. To make one, with `tests` on PYTHONPATH:
+`python THIS_FILE /path/to/that/release/bin/lookahead N`. In `format3.json`, `SHARED_LOG` is from 0.4.0.
 """
 
 import json
@@ -10,6 +10,7 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
+import time
 import zlib
 from base64 import b64decode, b64encode
 from contextlib import closing, contextmanager
@@ -141,6 +142,11 @@ CASES["a shared connection"] = SHARED_CONNECTION.format(
     'may_add.release(), thread.join(), db.commit(), add("c"), work(1), crash(), db.commit()'
 )
 
+# From format 4 on, a command's variables are compared, and these depend on the machine. In format 4, a run that was
+# killed just after a thread's call parks: see `test_stops.py`.
+RESUMED = {3: [*CASES], 4: ["files", "a clean-up", "sqlite", "http"]}
+RESUMED[5] = [*RESUMED[4], "threads"]
+
 # The variable stands for an input that is not recorded.
 UNPROVED = {}
 UNPROVED["another append"] = """
@@ -243,6 +249,7 @@ def make(program, case, top):
         env |= {"LOOKAHEAD_STATE": str(top / "state"), "CRASH": "", "PATH": os.defpath}
         command = [program, "run", "--run-id", "r", top / "script.py"]
         subprocess.run(command, cwd=top / "cwd", env=env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, umask=0o22)
+        time.sleep(2)  # A sidecar may still be starting.
         wait_until(lambda: not (asked and any(top.glob(f"{RUN}/alive-*"))))  # The sidecar has the results.
     for path in top.glob(f"{RUN}/record.db"):
         with closing(sqlite3.connect(path)) as database:
@@ -251,7 +258,8 @@ def make(program, case, top):
     places = {str(Path(program).parents[2]): "/opt/release", sys.base_prefix: "/opt/python", str(top): "/the/top"}
     entries = moved(entries, places | {BOOT: STORED_BOOT, os.uname().nodename: "host"})
     files = {}
-    for path in sorted([*top.glob("cwd/**/*"), *top.glob(f"{RUN}/copies/*"), *top.glob(f"{RUN}/record.db")]):
+    patterns = "cwd/**/*", f"{RUN}/copies/*", f"{RUN}/record.db", f"{RUN}/append-counts*"
+    for path in sorted(path for pattern in patterns for path in top.glob(pattern)):
         status, data = path.stat(), None if path.is_dir() else as_text(path.read_bytes())
         files[str(path.relative_to(top))] = status.st_mode, status.st_mtime_ns, status.st_ino, data
     return {"trail": as_text(msgpack.packb(entries)), "files": files, "asked": asked}
@@ -259,14 +267,14 @@ def make(program, case, top):
 
 def unpack(stored, top):
     places = {"/the/top": str(top), STORED_BOOT: BOOT}
-    for name, (mode, time, inode, data) in stored["files"].items():
+    for name, (mode, changed, inode, data) in stored["files"].items():
         (path := top / name).parent.mkdir(exist_ok=True)
         if data is None:
             path.mkdir()
         else:
             path.write_bytes(as_bytes(data))
         path.chmod(mode)
-        os.utime(path, ns=(time, time))
+        os.utime(path, ns=(changed, changed))
         places[inode] = path.stat().st_ino
     (top / RUN / "ended").touch()  # A file that has changed later than this is someone else's.
     entries = moved(msgpack.unpackb(as_bytes(stored["trail"]), strict_map_key=False), places)
@@ -274,11 +282,11 @@ def unpack(stored, top):
         written.write(map(msgpack.packb, entries))
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_it_resumes(scripts, tmp_path, case):
+@pytest.mark.parametrize(("version", "case"), [(version, case) for version in RESUMED for case in RESUMED[version]])
+def test_it_resumes(scripts, tmp_path, case, version):
     lay_out(top := tmp_path / "old", case)
-    unpack(stored := json.loads(STORED.read_text())[case], top)
-    assert trail.decode(spool.read(str(top / RUN / "trail"))[0]).version == 3
+    unpack(stored := json.loads(STORED.with_stem(f"format{version}").read_text())[case], top)
+    assert trail.decode(spool.read(str(top / RUN / "trail"))[0]).version == version
     with server() as (env, asked_by_python):
         plain = scripts.plain(top / "script.py", env=env, umask=0o22)
     with server() as (env, asked):
@@ -331,7 +339,7 @@ def test_a_line_beside_a_commands_is_not_written_twice(scripts, tmp_path):
 
 if __name__ == "__main__":
     made = {}
-    for name in CASES | UNPROVED:
+    for name in CASES | UNPROVED if sys.argv[2] == "3" else RESUMED[int(sys.argv[2])]:
         with tempfile.TemporaryDirectory() as folder:
             made[name] = make(sys.argv[1], name, Path(folder))
-    STORED.write_text(json.dumps(made))
+    STORED.with_stem(f"format{sys.argv[2]}").write_text(json.dumps(made))

@@ -1,6 +1,7 @@
 """Fills a store with runs in every state, using a released lookahead, and writes it to `RELEASE.sql.gz` here.
 
 From 0.3.0 on, it writes that release's own backup and cluster.toml instead: `RELEASE.backup` and `RELEASE.toml`.
+From 0.4.0 on, the finished runs are sealed.
 
 /path/to/that/release/bin/python tests/cluster/released/make.py RELEASE
 """
@@ -13,6 +14,8 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+
+import psycopg
 
 from lookahead import Client
 from lookahead.cluster import control, layout, programs
@@ -65,6 +68,9 @@ def fill(config, folder, sim):
         control.stop(config, name)
 
     client.wait(submit("finished")), client.wait(submit("exited"))
+    if sys.argv[1] >= "0.4.0":
+        with psycopg.connect(config.conninfo(), autocommit=True) as store:
+            wait_until(lambda: not store.execute("SELECT FROM lookahead.runs WHERE object IS NULL").rowcount)
     sim.script(["hold"], run="parked", tool="notify")
     submit("parked")
     wait_until(lambda: len(sim.log("parked")) == 4)
@@ -84,7 +90,8 @@ with tempfile.TemporaryDirectory() as top, Simulator(latency={"ask": 0.2}) as si
     os.chmod(top, 0o711)
     os.environ["HOLD"] = "1000"
     path = Path(layout.create(Path(top, "cluster"), runners=1, gateways=1).path)
-    path.write_text(path.read_text().replace(Client(path)._backend.config.secret, SECRET))
+    haste = "seal_after_minutes = 0.001\n" if sys.argv[1] >= "0.4.0" else ""
+    path.write_text(haste + path.read_text().replace(Client(path)._backend.config.secret, SECRET))
     cluster = Client(path)._backend.config
     try:
         control.up(cluster)
