@@ -98,7 +98,6 @@ def records_of(config):
 async def opened(config, number):
     bucket = config.object_store and Bucket(config.object_store)
     async with joined(config.postgres, f"writer{number}", bucket=bucket) as store:
-        store.cipher.is_on = True
         yield store
 
 

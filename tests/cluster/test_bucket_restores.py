@@ -66,7 +66,6 @@ def open_channel():
 
 
 async def seal(store, run):
-    store.cipher.is_on = True
     await store.queue.submit(run, JOB, {}, take=True)
     await store.write([Batch(run, 1, ROWS, ending=Ending(0, None, {}))])
     assert await Sealer(store, Lane(store.primary), 0, WEEK).seal_some()
@@ -144,7 +143,6 @@ async def test_a_runner_is_answered_though_the_bucket_does_not_give_its_folder(n
 async def test_a_run_and_a_folder_whose_objects_are_lost_come_from_the_backup_or_are_named(new_config, tmp_path):
     live, saved, file, key = new_config("live"), new_config("saved"), tmp_path / "backup", Seal(bytes(32))
     async with opened(live) as store:
-        store.cipher.is_on = True
         await store.replace_bundle(JOB.bundle, folder := key.close(JOB.bundle, b"folder"))
         await store.queue.submit("run", JOB, {}, take=True)
         await store.write([Batch("run", 1, ROWS, ending=Ending(0, None, {}))])
@@ -236,12 +234,11 @@ async def test_a_volume_gives_back_the_room_of_the_runs_that_have_left_it(new_co
         assert await packs.get("cancelled", "pack") == data
 
 
-async def test_kept_files_stay_rows_while_a_gateway_cannot_read_packs(new_config):
+async def test_a_late_piece_that_an_earlier_release_kept_as_a_row_is_read(new_config):
     async with joined(new_config("live").conninfo()) as store:
-        await Lane(store.primary).run("INSERT INTO marks VALUES ('stopped', %s, 1)", [f"stopped/s{'0' * 15}"])
         await store.queue.submit("run", JOB, {}, take=False)
-        await Files(store.primary, packs=Packs(store, WEEK)).put("run", 1, 9, b"piece")
-        assert await Files(store.primary).get("run", 1, 9) == b"piece"
+        await Files(store.primary).put("run", 1, 9, b"piece")
+        assert await Files(store.primary, packs=Packs(store, WEEK)).get("run", 1, 9) == b"piece"
 
 
 async def test_a_backup_fails_if_it_has_lost_the_lock_that_keeps_tables_whole(new_config, tmp_path, monkeypatch):
@@ -344,7 +341,6 @@ async def test_a_store_that_is_silent_for_long_keeps_the_files_of_its_unfinished
     monkeypatch.setattr("lookahead.store.packs._BUCKET_SECONDS", None)
     live, file = new_config("live"), tmp_path / "backup"
     async with opened(live) as store:
-        store.cipher.is_on = True
         await store.queue.submit("run", JOB, {}, take=False)
         await (packs := Packs(store, WEEK)).put("run", 1, "pack", data := os.urandom(1000))
         assert (names := names_in(live.object_store))
@@ -364,7 +360,7 @@ async def test_a_store_that_is_silent_for_long_keeps_the_files_of_its_unfinished
 
 async def test_a_backup_has_a_run_that_is_sealed_just_after_its_snapshot(new_config, tmp_path, monkeypatch):
     async with opened(config := new_config("live")) as store:
-        store.cipher.is_on, lane = True, Lane(store.primary)
+        lane = Lane(store.primary)
         await store.queue.submit("run", JOB, {}, take=True)
         await lane.run("UPDATE runs SET shelf = 1")
         await store.write([Batch("run", 1, ROWS, ending=Ending(0, None, {}))])

@@ -17,7 +17,7 @@ from support.waiting import wait_until
 from lookahead import Client
 from lookahead.cluster import backup, control, layout, scrub
 from lookahead.store.files import Files
-from lookahead.store.memory import Memory, new_boot
+from lookahead.store.memory import Memory
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
 
@@ -223,22 +223,6 @@ async def test_a_commit_that_a_changed_setting_has_let_go_does_not_count():
             await store.close()
 
 
-async def test_records_are_encrypted_only_once_no_older_gateway_is_left(tmp_path):
-    with closing(Replicas()) as replicas:
-        store = PostgresStore(replicas.conninfo("postgres"), "new/1", bytes(32))
-        try:
-            await store.open()
-            replicas.sql("INSERT INTO marks VALUES ('old', 'old/0', 1)")  # It was upgraded once, and stepped back.
-            replicas.sql("INSERT INTO gateways VALUES ('old/1', 'live', 1, 0, '{}', '')")
-            await Memory(store, str(tmp_path), "new/1").begin()
-            assert not store.cipher.is_on
-            replicas.sql("UPDATE gateways SET state = 'dead'")
-            await Memory(store, str(tmp_path), "new/1").begin()
-            assert store.cipher.is_on and replicas.sql("SELECT version > 6 FROM version") == [(True,)]
-        finally:
-            await store.close()
-
-
 @pytest.mark.parametrize("table", ["files", "bundles", "runs", "version"])
 async def test_a_backup_passes_over_a_server_that_has_lost_rows(tmp_path, monkeypatch, table):
     with closing(Replicas()) as replicas:
@@ -276,18 +260,6 @@ async def test_a_lost_version_ends_no_gateway_and_is_reported_as_damage():
             assert not opening.done()
             replicas.sql("INSERT INTO version SELECT * FROM public.copy")  # As a replica that takes over would have it.
             await opening
-
-
-async def test_nothing_is_encrypted_while_an_older_gateway_that_has_left_may_still_serve_its_clients(tmp_path):
-    with closing(Replicas()) as replicas:
-        conninfo, boot = replicas.conninfo("postgres", "primary"), new_boot("gateway1")
-        async with joined(conninfo, boot) as store:
-            with psycopg.connect(conninfo, application_name="gateway2/0123456789abcdef"):
-                await Memory(store, str(tmp_path), boot).begin()
-                assert not store.cipher.is_on
-            wait_until(lambda: not replicas.sql("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^gateway2'"))
-            await Memory(store, str(tmp_path), boot).begin()
-            assert store.cipher.is_on
 
 
 async def test_a_gateway_puts_its_ids_and_its_mark_on_its_disk(tmp_path, monkeypatch):

@@ -25,7 +25,6 @@ from lookahead.core.config import load
 from lookahead.store.base import Kind, Row
 from lookahead.store.cipher import Cipher
 from lookahead.store.history import History
-from lookahead.store.memory import Memory
 from lookahead.store.old_runs import OldRuns
 from lookahead.store.search import Query, Search
 
@@ -71,7 +70,7 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
         options = ["--format=custom", "--schema=lookahead", "--file", tmp_path / "released.backup"]  # As it did.
         subprocess.run([postgres_folder() / "pg_dump", *options, replicas.conninfo("postgres", "primary")], check=True)
         cluster.command("init", "--gateways=1", "--runners=1", "--postgres", replicas.conninfo("postgres"))
-        as_rows = "seal_after_minutes = inf\n"  # test_sealed_runs.py has the same stores sealed.
+        as_rows = "seal_after_minutes = inf\nkeep_runs_hours = inf\n"  # test_sealed_runs.py seals the same stores.
         cluster.config.write_text(as_rows + cluster.config.read_text().replace(load(tmp_path).secret, SECRET))
         try:
             cluster.command("up")
@@ -105,14 +104,14 @@ def test_a_released_store_opens_whole_and_its_unfinished_runs_go_on(tmp_path, du
 
 
 @pytest.mark.parametrize("dump", RELEASED, ids=lambda path: path.name)
-async def test_what_an_earlier_release_stored_is_encrypted_under_its_own_secret_alone(tmp_path, dump):
+async def test_what_an_earlier_release_stored_is_encrypted_under_its_own_secret_alone(tmp_path, monkeypatch, dump):
     config = layout.create(tmp_path)._replace(secret=SECRET)
     with closing(Replicas()) as replicas:
         replicas.sql(gzip.decompress(dump.read_bytes()).decode())
         async with joined(replicas.conninfo("postgres"), "gateway1/new", config.key("records")) as store:
-            await Search(store).fill_in()
-            replicas.sql("DELETE FROM gateways WHERE boot <> 'gateway1/new'")
-            await Memory(store, str(tmp_path), "gateway1/new").begin()
+            with monkeypatch.context() as patch:  # In clear, as 0.2.0 indexed them.
+                patch.setattr(store.cipher, "blind", lambda word: [])
+                await Search(store).fill_in()
             await store.queue.reopen("parked", (await store.run("parked")).epoch)  # Its history now has its ending.
             history, search = History(store), Search(store)
 

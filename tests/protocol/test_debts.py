@@ -22,7 +22,6 @@ CREDITOR = creditor_of("run", REQUEST)
 @pytest.fixture
 async def store(replicas, database):
     async with joined(replicas.conninfo(database)) as store:
-        store.cipher.is_on = True
         await store.queue.submit("run", JOB, {}, take=True)
         yield store
 

@@ -19,7 +19,7 @@ from lookahead.core.api import NoBundle, Refused
 from lookahead.core.limits import PASSED
 from lookahead.core.messages import Park, Part, Trail
 from lookahead.core.sealing import Seal
-from lookahead.store import folders, migrations, rollback, sealer, shelves
+from lookahead.store import folders, rollback, sealer, shelves
 from lookahead.store.base import Batch, Ending, Kind, Row
 from lookahead.store.bucket import Bucket
 from lookahead.store.cleanup import Cleanup
@@ -61,7 +61,6 @@ class Site:
         self.sql = lambda statement: replicas.sql(statement, database)
         self.files = Files(store.primary, store.sealed)
         self.sealer, self.sweeper = Sealer(store, self.lane, 0, WEEK), Sweeper(store, self.lane, WEEK)
-        store.cipher.is_on = True
 
     async def make(self, run, rows=ROWS, ending=DONE):
         _, claim = await self.store.queue.submit(run, JOB, {}, take=True)
@@ -177,7 +176,6 @@ async def test_rows_that_a_runner_has_made_up_stop_no_sealing_and_are_not_inflat
 async def test_an_object_is_encrypted_and_only_its_own_secret_seals_or_reads_it(site):
     await site.make("run", [Row(Kind.OUTPUT, "1", 0, secret := os.urandom(40))])
     async with joined(site.conninfo, "stranger", b"x" * 32) as stranger:
-        stranger.cipher.is_on = True
         await Sealer(stranger, Lane(stranger.primary), 0, WEEK).seal_due()
         assert site.count("records") == 1
         await site.sweep_later()
@@ -415,19 +413,6 @@ async def test_a_lost_slice_is_reported_as_damage_and_can_be_copied_back(site, r
         with own.transaction():
             copy_runs(copy, own, ["run"])
         assert await reading == rows and not repair.damaged_runs(own)
-
-
-@in_table
-async def test_sealing_waits_for_older_gateways_and_then_shuts_them_out(site):
-    await site.make("run")
-    async with joined(site.conninfo, older := "gateway2/s0123456789abcde"):
-        assert not await site.sealer.seal_some()
-    await until(lambda: not site.count(f"pg_stat_activity WHERE application_name = '{older}'"))
-    assert not await site.sealer.seal_some()  # It may only be cut off.
-    await site.store.members.depose(older, 1, dead=True)
-    step = migrations.number_of("131_sealed_runs.sql")
-    site.sql(f"UPDATE version SET version = {step - 1} RETURNING 1")  # Later migrations have raised it already.
-    assert await site.sealer.seal_some() and site.sql("SELECT version FROM version") == [(step,)]
 
 
 @in_bucket

@@ -17,7 +17,6 @@ from lookahead.store.search import ORDERS, Query, Search
 @pytest.fixture
 async def store(replicas, database):
     async with joined(replicas.conninfo(database)) as joined_store:
-        joined_store.cipher.is_on = True
         yield joined_store
 
 
@@ -34,8 +33,11 @@ async def test_pages_give_each_match_once_and_in_order(store, replicas, database
     rng, fruits = random.Random(1), {}
     for number in range(60):
         fruits[f"r{number:02}"] = fruit = rng.choice(["apple", "apple", "apple", "apricot", "it's & (fig)\\"])
-        store.cipher.is_on = number % 3 > 0  # The rest are as an earlier release stored them.
-        await store.queue.submit(f"r{number:02}", JOB._replace(args=(fruit,)), {}, take=False)
+        with monkeypatch.context() as patch:
+            if number % 3 == 0:  # In clear, as an earlier release stored it.
+                patch.setattr(store.cipher, "_seal", None)
+                patch.setattr(store.cipher, "blind", lambda word: [])
+            await store.queue.submit(f"r{number:02}", JOB._replace(args=(fruit,)), {}, take=False)
     # Many runs share a time or a duration, and a third of them were stored with no words.
     replicas.sql(
         "UPDATE lookahead.runs SET submitted = to_timestamp(1e9 + substr(id, 2)::int / 4); "

@@ -117,7 +117,7 @@ class Remote:
                 yield piece
 
     def cancel(self, run: str, force: bool = False) -> None:
-        self._gateways.ask("cancel", run, self.run(run).turn, *[True] * force)  # Older gateways take no `force`.
+        self._gateways.ask("cancel", run, self.run(run).turn, force)
 
     def cancel_all(self, state: str | None, submitter: str | None, script: str | None, force: bool) -> Sequence[str]:
         cancelled = self._gateways.ask("cancel_all", state, submitter, script, self._now(), *[True] * force)

@@ -35,7 +35,7 @@ async def keep_up(store: PostgresStore, config: Config, leads: Callable[[], bool
         _repeat(partial(spares.mend, lane), lambda: True),
         _repeat(partial(compactor.compact, store.primary, lane), leads),
         _repeat(partial(shelves.tend, lane, config.seal_after_seconds), leads),
-        _repeat(move_folders, lambda: sealer.has_begun and leads()),
+        _repeat(move_folders, leads),
     )
 
 

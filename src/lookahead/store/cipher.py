@@ -26,10 +26,9 @@ class Cipher:
     def __init__(self, *keys: bytes) -> None:
         self._seal = Seal(*keys) if keys else None
         self._words_keys = [hmac.digest(key, b"words", "sha256") for key in keys or [b""]]
-        self.is_on = False  # Until then it only reads, since gateways of 0.2.0 could not.
 
     def close_row(self, run: str, row: Row) -> Row:
-        if not (self.is_on and self._seal and row.data):
+        if not (self._seal and row.data):
             return row
         return row._replace(data=_mark(row) + self._seal.close(_row_name(run, row), row.data))
 
@@ -71,7 +70,7 @@ class Cipher:
         return self._close(run, stored, unpack(stored)) if stored and self.is_clear(stored) else stored
 
     def _close(self, run: str, packed: bytes, value: object) -> bytes:
-        if not (self.is_on and self._seal):
+        if not self._seal:
             return packed
         flag = _FLAG if isinstance(value, Ending) and value.has_passed_limit else b""
         return SEALED + flag + self._seal.close(f"run {run}", packed)

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 
-from lookahead.core.api import Conflict, NoBundle, Refused
+from lookahead.core.api import Conflict, NoBundle
 from lookahead.core.job import Job
 from lookahead.core.limits import PASSED, is_raised
 from lookahead.store import batches, endings, spares
@@ -145,8 +145,6 @@ class ClusterBatches:
         self, name: str, plan: Plan, size: int, max_live: int | None, max_failures: int | None
     ) -> tuple[bytes, int]:
         """Make a batch with no rows, unless it is there. Returns its ticket, and how many rows it has."""
-        if not self._cipher.is_on:
-            raise Refused("batches need every gateway to be of this release: finish the upgrade, and submit again")
         values = {"name": name, "size": size, "live": max_live, "most": max_failures}
         taken = await self._lane.run(
             "SELECT id FROM runs WHERE id > %(name)s || '.' AND id < %(name)s || '/' AND batch IS NULL "

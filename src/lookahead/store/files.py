@@ -25,7 +25,7 @@ class Files:
     async def put(self, run: str, attempt: int, number: int, data: bytes) -> None:
         """An attempt's index, which comes last, replaces whatever earlier attempts had begun to save."""
         with contextlib.suppress(psycopg.errors.ForeignKeyViolation, NoPack):  # The run has been deleted.
-            if self._packs and number > _MOST_ROWS and await self._packs.suit_every_gateway():
+            if self._packs and number > _MOST_ROWS:
                 return await self._packs.put(run, attempt, f"file-{attempt}-{number}", data)
             await self._lane.run(
                 """
@@ -41,7 +41,7 @@ class Files:
 
     async def get(self, run: str, attempt: int, number: int) -> bytes | None:
         if self._packs and number > _MOST_ROWS:
-            with contextlib.suppress(NoPack):  # While a gateway of 0.3.0 is left, all are rows.
+            with contextlib.suppress(NoPack):  # Earlier releases stored these as rows too.
                 return await self._packs.get(run, f"file-{attempt}-{number}")
         read = partial(
             self._lane.run,

@@ -20,7 +20,7 @@ from pathlib import Path
 
 from lookahead.core import disk
 from lookahead.core.api import Refused
-from lookahead.store import migrations, rollback
+from lookahead.store import rollback
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Execute, SharingLane
 
@@ -40,23 +40,10 @@ _AWAIT = """
     INSERT INTO marks SELECT unnest(%s::text[]), '', 0
     ON CONFLICT (gateway) DO UPDATE SET boot = '' WHERE marks.at <= %s RETURNING gateway
 """
-# Gateways of 0.2.0 leave no mark, and cannot read an encrypted record. Raising `version` keeps them out from then on.
-# Under a name that has a mark, another life that is still going has been stepped back to that release.
-# One that has left, or is frozen, would still pass records to its clients as it finds them. So its sessions count too.
-_BEGIN_SEALING = """
-    WITH begun AS (
-        UPDATE version SET sealed = true, version = greatest(version, %s) WHERE NOT sealed AND NOT EXISTS (
-            SELECT FROM gateways WHERE state <> 'dead' AND boot NOT IN (SELECT boot FROM marks)
-                AND (state = 'live' OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks WHERE boot <> ''))
-        ) AND NOT EXISTS (
-            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ '/[0-9a-f]{16}$'
-        ) RETURNING 1
-    ) SELECT EXISTS (SELECT FROM version WHERE sealed) OR EXISTS (SELECT FROM begun)
-"""
 
 
 def new_boot(gateway: str) -> str:
-    """Name one life of a gateway, and its sessions. In 0.2.0 that ended in 16 hex digits, and in 0.3.0 in s and 15."""
+    """Name one life of a gateway, and its sessions."""
     return f"{gateway}/t{secrets.token_hex(8)[1:]}"
 
 
@@ -130,10 +117,6 @@ class Memory:
         self._awaited = self._gateways.intersection(awaited)
         with suppress(OSError):
             await asyncio.to_thread(self._save, self._last)
-        if not self._store.cipher.is_on:
-            [(self._store.cipher.is_on,)] = await self._lane.run(
-                _BEGIN_SEALING, [migrations.number_of("062_marks.sql")]
-            )
 
     def _save(self, mark: int) -> None:
         self._mark.touch(0o600)

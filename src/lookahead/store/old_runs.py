@@ -22,7 +22,7 @@ from lookahead.store.search import words_of
 
 _PAGE, _BATCH_BYTES = 500, 1 << 20
 _REST = 2.0  # Times as long as a statement took, so that saves do not queue behind these.
-_PAUSE_SECONDS = 2.0  # By then the other gateways have begun to encrypt too.
+_PAUSE_SECONDS = 2.0
 _NAMED = "unnest(%(kinds)b::smallint[], %(keys)b::text[], %(numbers)b::bigint[]"
 _LIST = f"""
     SELECT kind, key, number, substring(data FOR 16), length(data) FROM records
@@ -59,10 +59,8 @@ class OldRuns:
         """Returns once none is left. It begins a pass only when that `is_due`."""
         while True:
             await asyncio.sleep(_PAUSE_SECONDS)
-            if self._cipher.is_on and is_due():
-                await asyncio.sleep(_PAUSE_SECONDS)
-                if not await self.go_through():
-                    return await self._lane.close()
+            if is_due() and not await self.go_through():
+                return await self._lane.close()
 
     async def go_through(self) -> bool:
         """Whether any was in clear. One that changes meanwhile stays so, for the next time."""

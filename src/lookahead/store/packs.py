@@ -17,7 +17,7 @@ from lookahead.core.waiting import wait_for
 from lookahead.store.objects import Objects, TableObjects, Unavailable, holder_of, put_and_check
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.primary import Lane
-from lookahead.store.sealer import shut_out_older, volume_seconds
+from lookahead.store.sealer import volume_seconds
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +49,7 @@ class Packs:
         self._cipher, self._bucket, self._period = store.cipher, store.bucket, volume_seconds(keep_seconds)
         self.lane = Lane(store.primary, pool=store.primary.for_runs)  # One connection, and none of those for saves.
         self._table = TableObjects(self.lane)
-        self._avoids_bucket_until, self._suit_all = 0.0, False
+        self._avoids_bucket_until = 0.0
         self._warned_of: set[str] = set()  # The runs that have lately been said to wait for room.
         self._stashes: dict[tuple[str, int, str], str | None] = {}
 
@@ -69,11 +69,6 @@ class Packs:
 
     async def is_short_of_room(self) -> bool:
         return bool(await self.lane.run("SELECT 1 FROM version WHERE short_of_room_until > now()", barrier=False))
-
-    async def suit_every_gateway(self) -> bool:
-        """Tell whether no gateway that cannot read packs is left. None can come back from then on."""
-        self._suit_all = self._suit_all or await shut_out_older(self.lane)
-        return self._suit_all
 
     async def _check_room(self, run: str) -> None:
         if not await self.lane.run(_MUST_WAIT, [run], barrier=False):

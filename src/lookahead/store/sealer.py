@@ -19,7 +19,7 @@ from typing import NamedTuple
 from psycopg.types.json import Jsonb
 
 from lookahead.core.errors import UsageError
-from lookahead.store import migrations, record, sealed
+from lookahead.store import record, sealed
 from lookahead.store.base import Kind, Row
 from lookahead.store.objects import Objects, TableObjects, Unavailable, put_and_check
 from lookahead.store.postgres import PostgresStore
@@ -38,23 +38,6 @@ _SHELVED_HASTE = 30  # A run on a shelf that is to be emptied is sealed so many 
 PATIENCE = "now() + interval '5 minutes'"  # Until then nobody gives up on a writer.
 NEW_PREFIX = "chosen || '/' || replace(gen_random_uuid()::text, '-', '') || '/'"  # In the volume `chosen`.
 
-# The names of older gateways' lives, and of their sessions, are as `memory.new_boot` says. See `memory` for the rule.
-_OLDER = "'/[0-9a-fs][0-9a-f]{15}$'"
-_BEGIN = f"""
-    WITH begun AS (
-        UPDATE version SET seals_runs = true, version = greatest(version, %(step)s) WHERE NOT seals_runs AND (
-            %(seconds)s::float8 IS NULL AND NOT EXISTS (SELECT FROM marks WHERE boot ~ {_OLDER})
-            OR (SELECT min(ended) < now() - make_interval(secs => %(seconds)s) FROM runs WHERE state = 'finished')
-        ) AND NOT EXISTS (
-            SELECT FROM gateways WHERE state <> 'dead' AND boot ~ {_OLDER} AND (
-                state = 'live'
-                OR split_part(boot, '/', 1) NOT IN (SELECT gateway FROM marks WHERE boot <> '' AND boot !~ {_OLDER})
-            )
-        ) AND NOT EXISTS (
-            SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name ~ {_OLDER}
-        ) RETURNING 1
-    ) SELECT EXISTS (SELECT FROM version WHERE seals_runs) OR EXISTS (SELECT FROM begun)
-"""
 # A run whose title is in clear waits for `store.old_runs`, which can tell whether this gateway has its secret.
 # As a range, the shelf keeps PostgreSQL from going through all sealed runs, by another index on `ended`.
 _TAKE = f"""
@@ -119,22 +102,12 @@ def volume_seconds(keep_seconds: float) -> float:
     return min(max(keep_seconds / _VOLUMES_KEPT, 1.0), 7 * 86400.0)
 
 
-async def shut_out_older(lane: Lane, seconds: float | None = None) -> bool:
-    """Keep out the gateways that cannot read objects, once none is left, and return whether that has been done.
-
-    With `seconds`, it waits until some run has been finished for so long. Without, even a stopped one is waited for.
-    """
-    values = {"step": migrations.number_of("131_sealed_runs.sql"), "seconds": seconds}
-    return await lane.run(_BEGIN, values, barrier=False) == [(True,)]
-
-
 class Sealer:
     def __init__(self, store: PostgresStore, lane: Lane, after_seconds: float, keep_seconds: float) -> None:
         self._lane, self._cipher = lane, store.cipher
         self.objects: Objects = store.bucket or TableObjects(lane)
         self._times = {"seconds": min(after_seconds, 1e10), "period": volume_seconds(keep_seconds)}
         self.pause = after_seconds / _SHELVED_HASTE / 4  # Between rounds, so that each statement serves several runs.
-        self.has_begun = False
         self._has_changed = False  # Whether one of the runs last taken has changed, and so was not sealed.
         self._taken: list[_Taken] = []
         self._unwritten: dict[str, bytes] = {}
@@ -149,10 +122,6 @@ class Sealer:
 
     async def seal_some(self) -> int:
         """Seal a few of the runs that are due, and return how many it took on."""
-        if not self.has_begun and self._cipher.is_on:
-            self.has_begun = await shut_out_older(self._lane, self._times["seconds"] / _SHELVED_HASTE)
-        if not self.has_begun:
-            return 0
         found = await self._lane.run(_TAKE, self._times | {"place": self.objects.place})
         self._taken, self._unwritten = [_Taken(*row) for row in found], {}
         self._has_changed = False

@@ -59,9 +59,7 @@ def _words(text: str) -> list[str]:
 def words_of(run: str, script: str, args: Sequence[str], submitter: str, cipher: Cipher) -> list[str]:
     fields = run, script, " ".join(args)[: MOST_WORDS * _LONGEST_WORD], submitter
     return [
-        _forms(field, word, cipher)[-1 if cipher.is_on else 0]
-        for field, text in zip(FIELDS, fields, strict=True)
-        for word in _words(text)
+        _forms(field, word, cipher)[-1] for field, text in zip(FIELDS, fields, strict=True) for word in _words(text)
     ]
 
 

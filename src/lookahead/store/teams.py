@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
@@ -44,7 +44,6 @@ class Teams:
     def __init__(self, primary: Primary, seal: Seal) -> None:
         self._lane, self._seal = Lane(primary, 2, pool=primary.for_runs), seal
         self._checks = Lane(primary, pool=primary.for_runs)  # No amount of other work for teams holds up a sign-in.
-        self.may_encrypt: Callable[[], bool] = lambda: True  # False while an older gateway has to check tokens too.
 
     async def add(self, team: str) -> None:
         """Make a team, unless it is there."""
@@ -57,7 +56,7 @@ class Teams:
     async def add_token(self, hashed: bytes, role: str, team: str) -> None:
         """The hash is encrypted, since whoever has it can pass for a gateway to the token's clients."""
         token_id = callers.id_of(hashed)
-        values = token_id, self._seal.close(token_id, hashed) if self.may_encrypt() else hashed, role, team or None
+        values = token_id, self._seal.close(token_id, hashed), role, team or None
         await self._lane.run("INSERT INTO tokens VALUES (%s, %b, %s, %s) ON CONFLICT DO NOTHING", values)
 
     async def tokens(self) -> list[dict[str, Any]]:

@@ -281,7 +281,7 @@ class Peers:
         signals = tuple((name, tuple(signal)) for name, signal in self.hub.signals().items())
         report = Report(self._name, self._process, wants, self._term, finishing, running, tenant.draining, room)
         report = report._replace(address=self._address, lag=self.lag.to_report, lease=self._lease.seconds)
-        return report._replace(signals=signals, quota_revision=self._quota_revision, opens_hashes=True)
+        return report._replace(signals=signals, quota_revision=self._quota_revision)
 
     def _busy(self, share: Share) -> int:
         return want_of(share.pool, self.hub.gates[share.pool.quota].demand()).busy

@@ -47,7 +47,6 @@ def _lateness(gateway: stalls.Gateway, keys: list[str]) -> float:
 
 
 def _ask(steps: Steps, link: Link, question: str) -> float:
-    """A gateway of an earlier release takes it for a question about stalls, and grants it."""
     key, inbox = f"{CALM}0.delay{next(_numbers)}", deque[Any]()
     link.inboxes[key] = inbox
     try:
