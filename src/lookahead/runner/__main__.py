@@ -1,18 +1,6 @@
-"""Runs a runner whose pickled `Setup` is in an open file. `cluster.node` starts this in its own place.
+"""Runs a runner."""
 
-The arguments after that file's descriptor are only there to be seen in a list of processes.
-"""
-
-import pickle
-import sys
-
-from lookahead.core.errors import UsageError, say
+from lookahead.core import node_main
 from lookahead.runner.node import main
 
-with open(int(sys.argv[1]), "rb") as _file:
-    _setup = pickle.load(_file)
-try:
-    main(_setup)
-except UsageError as _error:
-    say(str(_error))
-    sys.exit(2)
+node_main.run(main)
