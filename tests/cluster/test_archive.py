@@ -241,7 +241,7 @@ def test_one_chain_follows_failovers_and_drops_what_only_a_lost_primary_had(tmp_
                         psutil.Process(pid).suspend()
                     nodes.signal(signal.SIGSTOP, *standbys)  # Or after 10 s they would ask for other senders.
                     store.execute("INSERT INTO marks SELECT -generate_series(1, 50000)")
-                wait_for_archive(nodes.config)
+                wait_for_archive(nodes.config, old)
             nodes.kill(old)
             nodes.signal(signal.SIGCONT, *standbys)
             assert nodes.commit()

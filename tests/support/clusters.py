@@ -27,14 +27,14 @@ class Cluster:
         return [node for node in json.loads(self.command("ps", "--json")) if role in (None, node["role"])]
 
 
-def primary(config):
-    return psycopg.connect(config.conninfo(), autocommit=True, target_session_attrs="primary")
+def primary(config, *among):
+    return psycopg.connect(config.conninfo(*map(config.node, among)), autocommit=True, target_session_attrs="primary")
 
 
-def wait_for_archive(config):
-    """Wait until the archive has all that has been committed."""
+def wait_for_archive(config, *among):
+    """Wait until the archive has all that has been committed. Name the primary if other replicas are frozen."""
     has_it = "SELECT 1 FROM pg_stat_replication WHERE application_name = 'archive1' AND flush_lsn >= %s::pg_lsn"
-    with primary(config) as store:
+    with primary(config, *among) as store:
         [(position,)] = store.execute("SELECT pg_current_wal_lsn()::text")
         wait_until(lambda: store.execute(has_it, [position]).fetchall(), 120)
 
