@@ -6,7 +6,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 ## `agent`
 
 - [Call identity](call-identity.md)
-- [The CPU of the whole product](cpu.md)
 - [The first rounds of a loop](first-rounds.md)
 - [Guessing values](guessed-values.md)
 - [Which guesses to start](guessing.md)
@@ -16,21 +15,24 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Guesses at long odds, and the limits that held back likely ones](long-odds.md)
 - [What a pass costs](passes.md)
 - [The price of a core](price-of-a-core.md)
-- [Looking ahead in program order](program-order.md)
 - [Sleeps, waits and writes to a URL](sleeps-and-waits.md)
+- [The shadow's copies of a script's data](the-shadows-copies.md)
+- [Three witnesses to a late call](three-witnesses.md)
 
 ## `bench`
 
 - [The baseline](baseline.md)
 - [A blind batch for speed](blind-speed-batch.md)
 - [What the fixes of 0.3.0 cost](cost-of-correctness.md)
+- [Ten everyday scripts, written blind](everyday-scripts.md)
 - [Loads on a cluster, as published at `a2847cd`](load-figures.md)
 - [Loads on the light profile](load-runs.md)
 - [How runs are measured](measuring.md)
 - [Loads on the realistic profile, and four times the load](realistic-loads.md)
 - [Figures for the release](release-figures.md)
+- [Carrying the load](scale.md)
 - [Timings of single scripts, as published at `a2847cd`](speed-figures.md)
-- [Where the time goes at 9f26cc19](where-the-time-goes.md)
+- [A shorter manual](the-manual.md)
 
 ## `calls`
 
@@ -41,6 +43,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Guesses at a real provider](congestion.md)
 - [What no quota can promise](limits-of-quotas.md)
 - [One account of guesses](one-account-of-guesses.md)
+- [Looking ahead in program order](program-order.md)
 - [Refusals, pauses and the bill](refusals-and-bills.md)
 - [A try asks its gateway for a slot](slots-over-a-line.md)
 - [Guesses whose answers a provider stores](stored-guesses.md)
@@ -69,8 +72,10 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `cluster`
 
+- [What a lost zone and 2,000 lost scripts cost](a-lost-zone.md)
 - [Rules for bad disks](bad-disks.md)
 - [Breaking the sealed store](breaking-the-sealed-store.md)
+- [Clusters on a slow machine](clusters-on-a-slow-machine.md)
 - [Damaged disks](damaged-disks.md)
 - [Failing over in seconds rather than 20](failover.md)
 - [A store with 30 million runs](large-stores.md)
@@ -101,6 +106,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `gateway`
 
+- [A full gateway](a-full-gateway.md)
 - [The queue, admission, and scripts that kill runners](fair-queue.md)
 - [Moving a live script to another gateway](handover.md)
 - [Late writes](late-writes.md)
@@ -108,11 +114,11 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Overload only queues](overload-only-queues.md)
 - [Who owns a run](ownership.md)
 - [The target load on many machines](proof-on-many-machines.md)
-- [Carrying the load](scale.md)
 - [Sessions at runners](sessions-at-runners.md)
 - [Sharing a quota between gateways](shares.md)
 - [A move that nothing forces must not park a run](tryouts.md)
 - [What is known of a program](what-is-known-of-a-program.md)
+- [Where the time goes at 9f26cc19](where-the-time-goes.md)
 
 ## `local`
 
@@ -145,6 +151,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [One commit for an answer](one-commit-for-an-answer.md)
 - [One record, with names](one-record.md)
 - [What replay did with a tool's body](replay-by-skipping.md)
+- [Replayed output](replayed-output.md)
 - [Retrying without paying again](retry.md)
 
 ## `relay`
@@ -158,7 +165,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Lanes: loops that the interpreter does not enter](lanes.md)
 - [The round that a library's loop loses at its start](lost-rounds.md)
 - [A run's cost, answers and prompts](seeing-a-run.md)
-- [Three witnesses to a late call](three-witnesses.md)
 
 ## `runner`
 
@@ -203,11 +209,11 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [The tests on Python 3.12 and 3.13](other-pythons.md)
 - [Changing files only with proof](proof-before-change.md)
 - [Repeatable clocks and randomness](repeatable-inputs.md)
-- [Replayed output](replayed-output.md)
 - [Resuming by running every body again](rerun.md)
 - [When a command of an idempotent tool may run again](restarting-commands.md)
 - [Attempts at the resume bugs that are still open](resumes-still-open.md)
 - [Which streams a runner sends](safe-places.md)
+- [Stalls in the tests of local runs](stalls-in-local-tests.md)
 - [Statements that a resume makes again](statements-made-again.md)
 - [Replaying a subprocess](subprocesses.md)
 - [Comparing all that has left the process](sums-of-output.md)
@@ -220,6 +226,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `shadow`
 
+- [The CPU of the whole product](cpu.md)
 - [Five small rules that gave loops their overlap back](families-of-misses.md)
 - [Agent frameworks, with no list of names](frameworks.md)
 - [Loops that write](loops-that-write.md)
@@ -243,6 +250,8 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [The store's stalls of a second](store-stalls.md)
 - [The store: using PostgreSQL without believing it](store.md)
 - [Releases that meet](versions.md)
+- [What a long queue costs the primary](what-a-long-queue-costs.md)
+- [What a script costs the primary](what-a-script-costs-the-primary.md)
 
 ## `transport`
 

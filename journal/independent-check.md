@@ -387,3 +387,10 @@ Five earlier campaigns from `f244626c` on had 1,277 runs. They too had waits beh
 Probes of the operator's commands found eight bugs, and two more in their fixes. Nine are fixed, and [one is open](bugs/restore_forgets_live_script.md).
 
 Not checked: expiry, weights and priorities, budgets in money, an existing PostgreSQL, clocks that differ, lost unsynced writes, and several machines.
+
+## An open count of waits behind guesses
+
+A model that tested the store ran the load campaign on a machine with a load of about 110, with a cancellable quota and seed 7743. At about `b518f847` it counted 77 needed calls that waited over 0.1 s behind guesses, for 0.36 s at the median and 10.9 s at worst.
+The release had one, under partly different faults. With no faults the counts were 8 and 0, all in the first 5 s. A short repeat had 5, none of them for a slot.
+
+Some of these may be side effects that [keep clear of their own lookups](busy-pages.md#side-effects), which the campaign does not count apart. That has not been shown. It needs both versions in turn on a quiet machine.

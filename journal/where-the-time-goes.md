@@ -258,3 +258,50 @@ What it showed next:
 - `report_usage` had 376 lock timeouts once the zone was back, and a long queue cost the primary much of its time.
 - The old primary took 157 s to rewind, and 95 s more to catch up.
 - While the quota was full, the backlog became live runs and waiting guesses, and not a queue.
+
+## A burst from a steady load, and a zone lost on top of it
+
+The same 93 machines, once, at `7118f76f`. By then [a primary that still sends its log](a-lost-zone.md) was no longer given up, and usage was kept [in stripes](lock-queues.md).
+160,000 an hour arrived for 450 s, and as many again from 205 s to 385 s. The primary's zone was cut off at 400 s, for good, while 6,000 runs were queued.
+The judge passed all 24,933 runs that had ended by 710 s. 59 parked at a side effect that the loss cut off, and 3,036 were still running.
+
+| Seconds | What happened | Finished an hour, as clients saw it | Running; queued, at the end | Guesses waiting |
+|---|---|---|---|---|
+| 92 to 198 | Steady, with the long runs still filling in | 134,000 to 142,000 | 3,885; 0 | 5 |
+| 230 to 263 | Twice the rate | 139,000 | 5,396; 1,477 | 33,733 |
+| 263 to 397 | | **162,000 to 186,000** | 5,659; 6,134 | 50,243 |
+| 397 to 461 | The zone is lost | 91,000 | 5,890; 6,605 | 54,813 |
+| 461 to 619 | On 16 gateways, with no arrivals | 139,000 to 164,000 | 5,798; **0** | 2,269 |
+
+**The burst only queued.** Until the loss no gateway or runner was given up, no run parked, and the store did not fail over. 42 runs were started again elsewhere, because their runners were slow.
+The two primaries logged 23 lock timeouts in all, against 433. The queue then drained with a zone missing. But the primary was not as busy as in the last load, so this does not prove the rule on late primaries.
+
+| Seconds, for the 3,121 runs that arrived from 130 s to 200 s | Median | 90% | 99% | Mean |
+|---|---|---|---|---|
+| In order | 383 | 456 | 571 | 388 |
+| **The limit** | 44 | 365 | 447 | 112 |
+| **Its wait** | **58** | **395** | **500** | **117** |
+| From submit to the first call | 0.2 | 0.5 | 1.9 | 0.3 |
+| Computing, or waiting for a core | 0.1 | 0.2 | 39 | 0.9 |
+| Calls on their way out | 0.8 | 10 | 50 | 3.6 |
+| At the server | | | | 103 |
+| Results on their way back | 5.4 | 20 | 42 | 8.3 |
+| From the last result to the client | 0.3 | 0.8 | 2.3 | 0.4 |
+
+The median speedup is **6.7x for a limit of 8.6x,** with 5% to 8% extra model time. The last ones are chains, which lived through the burst and the loss, and got 0.90x at their median.
+One of 28,720 sampled calls waited for a slot behind a guess. By runner machine, the median wait over the limit was 1.12 in the middle, 1.53 at 90% and 1.91 at worst, from a few sampled runs on each.
+
+While steady, machines computed for 64% of their time at runners, 51% at gateways, 56% at the primary and 71% at simulators, and their hosts took 4% to 10%. The store's disks were busy for 20%.
+A script took 0.37 s of gateways' CPU, 0.24 s of relays', 0.12 s of the three replicas' and 7.8 s of runners', with 140 transactions and 0.36 MB of log.
+
+| Seconds of the longest stall, among runs that had started at once and were live at the loss | Median | 90% | 99% |
+|---|---|---|---|
+| Moved or restarted | 31 | 52 | 65 |
+| The others | 4.3 | 7.0 | 9.7 |
+
+### What stands in the way now
+
+- **The quota.** At this mix 20,000 slots finish 170,000 to 185,000 scripts an hour, so a load of 160,000 has little room to catch up. The slots of lost calls stay held for over a minute, since nobody can see those calls end.
+- **A call's way back.** One that is not early takes 0.16 s longer than its server at the median, and 1.9 s at p99, where an idle cluster adds 0.02 s. A save is 0.05 to 0.08 s of that. The rest has not been split between runners, relays, simulators and tunnels. It costs a chain 27 s.
+- **A restart.** The runs of a lost zone make their calls in flight again, on a quota that is a third smaller for the moment. We think that this is most of their 31 s, but have not split it.
+- **Commits.** Gateways commit about 5,000 times a second here, nearly three times as often for a script as in the replay of one gateway.
