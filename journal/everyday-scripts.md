@@ -60,4 +60,4 @@ Of the 20 runs, 19 finished equal with no help, at 1.1x to 3.9x of Python's spee
 promised. After `settle --not-done` its output and files were Python's. No side effect was lost or repeated.
 
 A kill costs the early answers that the script had not yet reached: they are asked again, for 0% to 119% extra model time, and the stored ones are deleted.
-In each of its two resumes, `support_agent` sent one search seven or more times. The README's known issues say that a lookup is sent up to three times.
+In each of its two resumes, `support_agent` sent one search seven or more times. The known issues said that a lookup is sent up to three times.
