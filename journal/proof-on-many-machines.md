@@ -86,3 +86,11 @@ One machine cannot fill the new data path, since its stand-in runners run out of
 1. At Larkspur's load, with local work and a full quota, where does a script's wait go now, and how near is the median to 6.5x?
 2. At 160,000 an hour on 24 gateways, which part fills first: gateways, relays or the primary? What does a script cost each of them when it is full?
 3. Does more than it can carry only queue? What does a lost zone cost, and what do 2,000 lost scripts?
+
+# The final proof
+
+## The questions, written before any machine was started
+
+1. What adds 0.08 to 0.12 s to a call on a busy fleet, where an idle cluster adds 0.02 s? It needs real networks and runners' machines with Larkspur's load each, so a quarter of the fleet answers it.
+2. At the round's last source commit and Larkspur's load: what do the slowest 1% get, once every chain is left to end, and how many slots are idle while guesses wait?
+3. At the same commit and the target's load: what do twice the rate, a lost zone and 2,000 lost scripts cost, each from a steady load?
