@@ -305,3 +305,25 @@ A script took 0.37 s of gateways' CPU, 0.24 s of relays', 0.12 s of the three re
 - **A call's way back.** One that is not early takes 0.16 s longer than its server at the median, and 1.9 s at p99, where an idle cluster adds 0.02 s. A save is 0.05 to 0.08 s of that. The rest has not been split between runners, relays, simulators and tunnels. It costs a chain 27 s.
 - **A restart.** The runs of a lost zone make their calls in flight again, on a quota that is a third smaller for the moment. We think that this is most of their 31 s, but have not split it.
 - **Commits.** Gateways commit about 5,000 times a second here, nearly three times as often for a script as in the replay of one gateway.
+
+## A call's added time and a restart, split on 21 machines
+
+A quarter of Larkspur's fleet ran at `9e71088f` with a quarter of its load, so each runner's machine was as busy. These are 1,300 calls of live chains, from their traces, their timelines and the simulators' logs.
+
+| Milliseconds, median (mean) | A search | A side effect |
+|---|---|---|
+| From the script to its session | 5 (6) | 5 (6) |
+| Until it is sent, which for a side effect includes saving its intent | 8 (13) | 30 (54) |
+| To the server and back, which plain Python pays too | 20 (31) | 28 (52) |
+| Saving the result | 19 (29) | 24 (41) |
+| From the session to the script | 10 (16) | 3 (5) |
+| **In all** | **73 (94)** | **113 (158)** |
+
+A model call took 87 (113) ms. **A bare TCP connection between two of these machines took 7 to 11 ms** under that load, since their tunnels share their cores. A save is three such trips in a row:
+runner to gateway, gateway to primary, and primary to replica. So about half of the added time is this network. The baseline adds up servers' times alone, and so gives plain Python a network that takes no time.
+No one part is worth a redesign, and nothing was changed.
+
+Then the primary's zone was cut off. The 64 restarted runs sent their first call again 5.8 s after the loss at the median, 11.6 s at 90% and 14.9 s at worst. That call then took 9.4, 24 and 30 s at its server.
+**None waited for a slot,** so our guess was wrong, at least on a quota that was 80% full. The other runs' longest save was 0.1, 1.5 and 1.9 s.
+
+In 150 runs, each call that counted as waiting behind a guess was a side effect that [waited for its own run's lookups](busy-pages.md#side-effects). There were ten, of 0.2 to 1.0 s.

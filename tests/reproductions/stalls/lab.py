@@ -27,7 +27,7 @@ def ip(*lines, prefix=()):
 
 class Machine:
     def __init__(self, name, number, folder):
-        self.name, self.number, self.folder, self.address = name, number, folder, f"10.77.{number}.2"
+        self.name, self.number, self.folder, self.address = name, number, folder, f"10.213.{number}.2"
         self.lock, self.process = threading.Lock(), None
         (folder / "disks" / name).mkdir(parents=True)
         self.boot()
@@ -40,14 +40,14 @@ class Machine:
         self.net, n = os.readlink(f"/proc/{self.holder.pid}/ns/net"), self.number
         self.enter = ["nsenter", "--target", str(self.holder.pid), "--net", "--uts", "--mount"]
         ip(f"link add name link{n} address 02:00:00:00:{n:02x}:01 type veth peer name wire address 02:00:00:00:{n:02x}:02 netns {self.holder.pid}",
-           f"address add 10.77.{n}.1/24 dev link{n}", f"link set link{n} up")
-        ip("link set lo up", f"address add {self.address}/24 dev wire", "link set wire up", f"route add default via 10.77.{n}.1", prefix=self.enter)
+           f"address add 10.213.{n}.1/24 dev link{n}", f"link set link{n} up")
+        ip("link set lo up", f"address add {self.address}/24 dev wire", "link set wire up", f"route add default via 10.213.{n}.1", prefix=self.enter)
 
     def unplug(self, is_out):
         """Lose every packet in and out, with no error to anyone."""
         n, lost = self.number, "ee" if is_out else "00"
         ip(f"neigh replace {self.address} lladdr 02:00:00:{lost}:{n:02x}:02 dev link{n}")
-        ip(f"neigh replace 10.77.{n}.1 lladdr 02:00:00:{lost}:{n:02x}:01 dev wire", prefix=self.enter)
+        ip(f"neigh replace 10.213.{n}.1 lladdr 02:00:00:{lost}:{n:02x}:01 dev wire", prefix=self.enter)
 
     def narrow(self, rate):
         """Limit its link in both directions, or with None lift the limit."""
@@ -137,7 +137,7 @@ class Lab:
         user, log = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"], self.folder / "logs/database.log"
         server.spawn([*user, programs / "initdb", "-N", "-A", "trust", "-D", data], log).wait()
         with open(data / "pg_hba.conf", "a") as rules:
-            print("host all all 10.77.0.0/16 trust", file=rules)
+            print("host all all 10.213.0.0/16 trust", file=rules)
         settings = ["fsync=off", "max_connections=300", "unix_socket_directories=", "dynamic_shared_memory_type=mmap"]
         server.spawn([*user, programs / "postgres", "-D", data, "-h", server.address, *(f"-c{each}" for each in settings)], log)
         dsn = f"host={server.address} user=postgres dbname=postgres"
