@@ -77,3 +77,8 @@ saw it; a look at the logs under load did. The password is now in a file.
 start, and came out 3.1 s off. Patroni then tried for ever to start a second server, and the replica never became ready, though it was streaming. A step of the clock while a
 replica waits at the gate would do the same. The node now writes the kernel's time into that file before it starts Patroni. Restarting
 the server was the other way, but a slow machine could be slow every time.
+
+## The times as shipped
+
+A primary is replaced once it has been unreachable for 1.5 s, or for 1 s if its zone's etcd member has gone too, or silent for 2.5 s. It gives way if its disk hangs for 15 s.
+A replica that was away catches up from up to 32 GB of kept log. One whose disk is full as the store starts frees a reserve of 32 MB. If it still cannot start, the others go on without it, unless its log is ahead of theirs.

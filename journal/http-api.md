@@ -46,3 +46,8 @@ A model that had written none of it used it with curl, over TLS.
 | A batch was retried at 30 rows a second on a loaded machine, so the limit of 300 s would have cut off one with 10,000 failures. | No limit on that request, and processes of its own. |
 | A killed gateway would leave its uploads in the temporary folder for good. | The gateway's data folder, which is cleared at its start. |
 | `curl -F` cuts JSON at a `;`. | `--form-string` in the manual, and in the error. |
+
+## Edges
+
+A batch's retry answers when it has retried each failed row, which takes minutes for 10,000, and goes on if the client hangs up. A link that leads out of an uploaded folder is refused.
+A batch that is resumed within a moment of its end may be reported only at its next end. After a callback's last try, the gateway logs a line.

@@ -87,3 +87,8 @@ The load had `--seconds 45 --life 5 --seal 6 --keep 12`, which gave 9,400 to 9,7
 | Runs expired a second | 1,180, 864, 1,037 | 898, 811, 1,131 |
 
 The host took cores away in each second run. Dropping the setting gained nothing, so it stays. With times this short, about two thirds of the runs expired before they were sealed.
+
+## When objects go
+
+A deleted run's objects go within seconds, and an expired one's within a fourteenth of `keep_runs_hours`. If two stores share a prefix, objects stay until both have let them go.
+To free those of a store that is gone, delete its object in `holds/`, which the gateway's log names. On a small disk, a store node counts as short of room at a tenth of the disk, in place of 4 GB.

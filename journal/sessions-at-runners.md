@@ -93,3 +93,14 @@ Mended:
 
 Left open: a step's second park gives the time of its first try, as in 0.5.0. A runner's processes can together be above its
 `capacity` for a while, and `cluster stop` names only the first one's runs.
+
+## What each node holds, as shipped
+
+| Node | Holds |
+|---|---|
+| Runner | Each script's session. It has no key to the store, and is believed about a run only with that run's ticket. A busy one starts up to one process for every four cores, which divide its `capacity`. |
+| Gateway | The quotas and budgets. It checks, encrypts and commits runners' rows. No prompt reaches it, and it opens no answer. |
+| Relay | The requests that must outlive a runner, and sign-ins by NTLM or Negotiate, which belong to a connection. It keeps each answer unread until that is saved. |
+
+Each end of a connection proves that it has the runner's key, and only TLS protects what follows. A script waits for no commit when it takes a model's early answer that is saved, and for one at any other answer
+or at the end of a model's stream. It waits for one at each part of any other stream, of a stored one, and of one beside a shared file that is open for writing.

@@ -56,3 +56,7 @@ loop iterators and finished operands read from the value stack.
   agent is told up to which number all writes have ended.
 
 [reach.md](reach.md) has what scripts written without sight of the shadow then showed.
+
+## Where the sandbox should work
+
+Going by their profiles and source, it should work under Docker's defaults, gVisor and musl.

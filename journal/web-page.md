@@ -68,3 +68,9 @@ Those runs had no records.
 PostgreSQL, Patroni and etcd all append to their node's log through one inherited descriptor. A pipe to a rotating writer
 would lose nothing, but a stalled writer would stall the store. So the keeper copies the file and empties it, as
 logrotate's `copytruncate` does.
+
+## Its bounds
+
+So that a page or a scrape stays cheap, search covers the first 200 different words of a run's arguments, by their beginnings. A batch shows its first 500 failures, and the newest 2,000 single runs are grouped.
+A timeline draws a sample past 5,000 tries. Metrics sum a team's scripts and models beyond its largest 50. A killed gateway loses its last 4 s or so of figures.
+`runner_cores_needed` aims at 70% use, and leaves out runs beyond the quota's slots.

@@ -73,6 +73,17 @@ def bench(watch: bool, reports: tuple[str, ...], json_file: IO[str] | None, **op
     """Put an open-loop load on a cluster, and check every answer.
 
     Exits with 1 if any run went wrong.
+
+    A run's limit is its time with every branch foreseen and no quota, but side effects and local work in order.
+
+    Your own scripts take a task's name. Those of --scripts call the agent_tools in lookahead/bench/workloads. Unmarked
+    ones find the servers in OPENAI_BASE_URL, ANTHROPIC_BASE_URL, SEARCH_URL and HOOK_URL, and need --not-cancellable,
+    since a cancellable quota starts no stored call early.
+
+    On your own machines, the clocks must agree, and runners need httpx, openai and pydantic. Name the quota `model`,
+    and give the simulators `--hang-up never` unless it is cancellable. If the report's generator_late_p99_s or
+    busiest_simulator_cores is high, add --workers or simulators. finished_an_hour is too low without a warm-up. For a
+    burst, start a second generator, and join its report after the first.
     """
     from lookahead.bench import campaign
 

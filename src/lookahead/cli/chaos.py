@@ -58,6 +58,8 @@ def chaos(context: click.Context, /, out: Path | None, as_json: bool, steps: int
 
     Every node gets a network address, disk and clock of its own, inside namespaces that end with the command.
     Exits with 1 if a promise was broken.
+
+    The seed fixes the faults, but not the answers or the timing. Without root, a power loss keeps unsynced writes.
     """
     if context.invoked_subcommand:
         return
@@ -110,6 +112,8 @@ def load(
     """Run load on a cluster of yours and record it, while you inject the faults.
 
     End the faults within --seconds. Then copy every runner's traces to anywhere below OUT/traces, and use `check`.
+
+    That check does not know your faults, so it accepts any park at a call that was cut short.
     """
     simulator, turns = SimClient(sim), choose(scripts, bool(database))
     simulator.stats()

@@ -67,6 +67,9 @@ def up(folder: Path, sizes: tuple[str, ...], cancellable: tuple[str, ...], **opt
 
     A new folder gets a cluster.toml with every node on loopback. In an existing one, the cluster carries on from its
     disks, and options change its cluster.toml.
+
+    PostgreSQL's programs are looked for on PATH first, in the major version that made the disks. Each node's log
+    rotates at 16 MiB, which can lose a line, and three copies are kept.
     """
     from lookahead.cluster import control, layout
 
@@ -194,7 +197,10 @@ def wait_for(names: tuple[str, ...], folder: Path) -> None:
 @_folder
 @_patience
 def restart(names: tuple[str, ...], folder: Path, timeout: float) -> None:
-    """Restart nodes one at a time, by default all that run on this machine. No run is lost."""
+    """Restart nodes one at a time, by default all that run on this machine. No run is lost.
+
+    After --timeout a runner's scripts move. One that cannot move is killed up to 90 s later, and then resumed.
+    """
     from lookahead.cluster import control
 
     with _start_errors():
@@ -306,7 +312,11 @@ def node(name: str, folder: Path) -> None:
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @_folder
 def backup(file: Path, folder: Path) -> None:
-    """Copy the store to FILE, while the cluster runs."""
+    """Copy the store to FILE, while the cluster runs.
+
+    FILE is a pg_dump with the bucket's objects and a checksum. If the bucket is down or has lost an object, the command
+    fails, and saves the rest as FILE.incomplete, which can be restored.
+    """
     from lookahead.cluster.backup import backup
 
     backup(load(folder), file)
@@ -327,6 +337,16 @@ def restore(
     """Restore the store from the backup FILE and on to the end of its archive, while no gateway runs.
 
     Either is enough by itself. If anything may be missing, unfinished runs are parked until they are settled.
+
+    Nothing is taken to be missing only if every gateway was stopped while the archive ran, and their disks are on this
+    machine. Otherwise a cancelled or failed run also parks when it is resumed.
+
+    The archive keeps chains, each a copy of the store with the log that follows it, and the fullest is used. FILE adds
+    its runs that were deleted since, outside any batch, and those whose objects the bucket has lost. If each source has
+    runs that another lacks, you are asked to choose. `fetch-archive` gets a chain from the bucket.
+
+    Unless nothing is missing, a readable store that is replaced is kept as lookahead-replaced-TIME.backup, in the
+    archive node's folder or --work-dir. To undo the restore, restore that file with --backup-only.
     """
     from lookahead.cluster.recovery import Restore
 
@@ -344,7 +364,10 @@ def restore(
 @_folder
 @click.option("--copy", metavar="NAME", help="Which copy, if the bucket has several.")
 def fetch_archive(chain: Path, folder: Path, copy: str | None) -> None:
-    """Fetch the archive's copy from the bucket into the new folder CHAIN, for `restore --chain`."""
+    """Fetch the archive's copy from the bucket into the new folder CHAIN, for `restore --chain`.
+
+    That copy is updated every 10 s, and outlasts a lost archive by keep_runs_hours and a day.
+    """
     import asyncio
 
     from lookahead.cluster import archive_copy
@@ -357,7 +380,11 @@ def fetch_archive(chain: Path, folder: Path, copy: str | None) -> None:
 @cluster.command()
 @_folder
 def repair(folder: Path) -> None:
-    """Copy back from the archive the rows that every replica has lost. An archive node does this by itself."""
+    """Copy back from the archive the rows that every replica has lost. An archive node does this by itself.
+
+    Until then, reads of those runs wait, and `backup` fails. Run this on the archive's machine. Delete any run that it
+    cannot make whole, or restore a backup.
+    """
     from lookahead.cluster.recovery import repair_store
     from lookahead.report.summary import printable
 
@@ -370,7 +397,10 @@ def repair(folder: Path) -> None:
 @cluster.command("rotate-secret")
 @_folder
 def rotate_secret(folder: Path) -> None:
-    """Replace the secret, and restart this machine's nodes. Stored runs and backups stay readable."""
+    """Replace the secret, and restart this machine's nodes. Stored runs and backups stay readable.
+
+    If this is cut short, run it again on the same machine. If PostgreSQL is your own, change its password yourself.
+    """
     from lookahead.cluster.rotation import rotate_secret
 
     with _start_errors():

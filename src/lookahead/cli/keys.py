@@ -25,6 +25,9 @@ def set_key(client: Client, name: str) -> None:
     """Store or replace a key, which is read from standard input. It cannot be shown again.
 
     Each script of the team that starts from now on has it as the environment variable NAME.
+
+    Its --env overrides that. A team may have 100 keys of 8 KiB each. A key that a server echoes is in the run's saved
+    answers.
     """
     if sys.stdin.isatty():
         value = click.prompt(name, hide_input=True, err=True)

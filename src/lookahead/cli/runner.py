@@ -22,7 +22,7 @@ from lookahead.core.login import URL_VARIABLE, login
 @click.option("--data", type=click.Path(file_okay=False), help="A folder for its caches. Default: in the state folder.")
 @click.option("--capacity", type=click.IntRange(1), help="Most scripts at once. Default: as memory allows.")
 @click.option("--zone", default="", metavar="NAME", help="The zone that this machine is in.")
-@click.option("--sends-calls/--no-sends-calls", default=True, help="Send scripts' reads, or leave all to the gateways.")
+@click.option("--sends-calls/--no-sends-calls", default=True, help="Send scripts' reads, or leave all to the relays.")
 def runner(
     url: str, token_file: Path | None, data: str | None, capacity: int | None, zone: str, sends_calls: bool
 ) -> None:

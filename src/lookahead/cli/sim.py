@@ -86,6 +86,13 @@ def sim(host: str, port: int, processes: int, tls_port: int, **settings: Any) ->
     """Serve a simulated model, search, files and sandbox.
 
     Prints each simulator's URL once it is ready, and runs until it is interrupted.
+
+    Each applies its limits separately. To shape the model's answer, add a message `Reply as: TEMPLATE`, or use --rules.
+    A template is text with fields such as <words 12>, <int 1 5>, <pick yes=3 no=7>, <lines 2 4>, <list 2 4> (a JSON
+    list) and <bytes 5000000>. A message that begins `Background: ` only adds to the bill.
+
+    GET /log?run=NAME lists the calls, which stay in memory until DELETE /log. GET /stats counts them. POST /limits
+    changes the limits, and POST /script decides what happens to the next calls.
     """
     if settings["log_file"]:
         try:

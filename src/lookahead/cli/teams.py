@@ -28,7 +28,15 @@ def team() -> None:
 @click.option("--max-priority", type=int, help="A higher --priority is lowered to this.  [at first: 0]")
 @click.option("--budget", metavar="'AMOUNT UNIT/PERIOD'", help="Such as '20M tokens/day' or '500 USD/month', or none.")
 def set_team(name: str, folder: Path, weight: float | None, max_priority: int | None, budget: str | None) -> None:
-    """Make a team, or change what is given. It holds at once, also for runs that are going."""
+    """Make a team, or change what is given. It holds at once, also for runs that are going.
+
+    A tenth of the runners' places is kept for teams that have few runs going.
+
+    Under a budget, a call that names a file, an earlier answer or a hosted tool sets aside 200,000 more tokens. A
+    missing price counts as the model's highest, or else as the table's highest. All that a lost gateway had set aside
+    counts as spent, and calls that a restore has lost do not count. A run that has waited 2 minutes for its budget goes
+    back to the queue, unless that is known to risk a park.
+    """
     from lookahead.client.gateways import Gateways
 
     config = load(folder)

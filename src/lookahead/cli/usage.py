@@ -22,7 +22,11 @@ from lookahead.core.budgets import GROUPS, usage_cells
 def usage(
     client: Client, team: str | None, since: datetime.datetime | None, by: tuple[str, ...], as_json: bool
 ) -> None:
-    """Show a cluster's tokens and their cost, and how the budgets stand."""
+    """Show a cluster's tokens and their cost, and how the budgets stand.
+
+    Cached input counts in full as tokens. An estimate, as for OpenAI's stream without include_usage, leaves out hidden
+    reasoning and named files. If a gateway and a runner are lost together, their last seconds may be missing.
+    """
     groups = [name for name in GROUPS if name in (by or GROUPS)]
     found = client.usage(team, since and since.date(), groups)
     if as_json:

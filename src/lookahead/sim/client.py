@@ -45,11 +45,16 @@ class SimClient:
         return int(self.stats()["hook_port"])
 
     def log(self, run: str | None = None, *, forget: bool = False) -> list[Entry]:
-        """The calls of one run or of all, in order of arrival. `forget` also frees the memory that they hold."""
+        """The calls of one run or of all, in order of arrival. `forget` also frees the memory that they hold.
+
+        Each has `run`, `tool`, `args`, `start`, `end`, `seconds`, `status`, `result`, `usage`, `billed`, `peer`, `id`,
+        `hung_up`, `idempotency_key` and `stamp`, as far as they apply.
+        """
         query = "" if run is None else "?" + urlencode({"run": run})
         return list(self._ask("DELETE" if forget else "GET", f"/log{query}"))
 
     def stats(self) -> dict[str, Any]:
+        """Give `in_flight`, `peak`, `refused`, `cancelled`, `calls`, `billed` and `too_soon` (before `Retry-After`)."""
         return dict(self._ask("GET", "/stats"))
 
     def clock_ahead(self) -> float:
@@ -59,7 +64,13 @@ class SimClient:
         return float(theirs - (sent + received) / 2)
 
     def script(self, steps: Sequence[object], match: str = "", tool: str | None = None, run: str | None = None) -> None:
-        """Have the next calls whose arguments contain `match` take these steps, one each."""
+        """Have the next calls whose arguments contain `match` take these steps, one each.
+
+        A step is a status, a fault, or a mix such as {"status": 429, "headers": {...}, "seconds": 3, "fault": "hold"}.
+        The faults "drop", "drop-after" and "cut" close the connection before the work, after it, or in the middle of
+        the body, and "cut-stream" halfway through a stream. "hold" waits for `release`, and "stall" does so after a
+        stream's first batch.
+        """
         self._ask("POST", "/script", {"steps": steps, "match": match, "tool": tool, "run": run})
 
     def limit(self, **limits: Any) -> dict[str, Any]:

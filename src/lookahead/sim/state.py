@@ -16,7 +16,7 @@ from lookahead.sim.limits import Bucket, PrefixCache, Window
 from lookahead.sim.settings import LIMITS, REAL_LATENCY, Settings, Tool
 
 Entry = dict[str, Any]
-"""One call in the log. docs/simulators.md lists its fields."""
+"""One call in the log. `SimClient.log` lists its fields."""
 
 Fault = Literal["drop", "drop-after", "cut", "cut-stream", "hold", "stall"]
 
