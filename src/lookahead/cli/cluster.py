@@ -199,7 +199,7 @@ def wait_for(names: tuple[str, ...], folder: Path) -> None:
 def restart(names: tuple[str, ...], folder: Path, timeout: float) -> None:
     """Restart nodes one at a time, by default all that run on this machine. No run is lost.
 
-    After --timeout a runner's scripts move. One that cannot move is killed up to 90 s later, and then resumed.
+    After --timeout a runner's scripts move. One that cannot move is killed up to 90 s later.
     """
     from lookahead.cluster import control
 

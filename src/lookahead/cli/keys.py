@@ -26,8 +26,8 @@ def set_key(client: Client, name: str) -> None:
 
     Each script of the team that starts from now on has it as the environment variable NAME.
 
-    Its --env overrides that. A team may have 100 keys of 8 KiB each. A key that a server echoes is in the run's saved
-    answers.
+    A run's --env overrides a key. A team may have 100 keys of 8 KiB each. A key that a server echoes is in the run's
+    saved answers.
     """
     if sys.stdin.isatty():
         value = click.prompt(name, hide_input=True, err=True)

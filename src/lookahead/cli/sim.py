@@ -85,9 +85,9 @@ def _rules(context: click.Context, option: click.Parameter, file: IO[bytes] | No
 def sim(host: str, port: int, processes: int, tls_port: int, **settings: Any) -> None:
     """Serve a simulated model, search, files and sandbox.
 
-    Prints each simulator's URL once it is ready, and runs until it is interrupted.
+    Prints each simulator's URL once it is ready, and runs until it is interrupted. Each has limits of its own.
 
-    Each applies its limits separately. To shape the model's answer, add a message `Reply as: TEMPLATE`, or use --rules.
+    To shape the model's answer, add a message `Reply as: TEMPLATE`, or use --rules.
     A template is text with fields such as <words 12>, <int 1 5>, <pick yes=3 no=7>, <lines 2 4>, <list 2 4> (a JSON
     list) and <bytes 5000000>. A message that begins `Background: ` only adds to the bill.
 
