@@ -23,25 +23,50 @@ cluster_folder = click.option(
 )
 _SHARED = (
     click.option(
-        "--prefetch", multiple=True, metavar="ROUTE", help="Mark requests: 'POST */search', or 'models' for all models."
+        "--prefetch",
+        multiple=True,
+        metavar="ROUTE",
+        help="Calls that may start early: 'models', 'POST */search', 'command wc *', 'mcp NAME' or 'grpc METHOD'.",
     ),
     click.option("--idempotent", multiple=True, metavar="ROUTE", help="Requests that a resume may send again."),
     click.option("--telemetry", multiple=True, metavar="ROUTE", help="Exports that are no part of the run's record."),
     click.option(
-        "--volatile-header", "volatile_headers", multiple=True, metavar="NAME", help="Not part of an identity."
+        "--volatile-header",
+        "volatile_headers",
+        multiple=True,
+        metavar="NAME",
+        help="A header, or cookie:NAME, that does not change a request's answer.",
     ),
     click.option("--max-waste", metavar="SHARE", help="Most time and tokens wasted, as a share of those needed."),
-    click.option("--time-limit", metavar="TIME", help="Stop the script after this long, such as 90s or 10m."),
-    click.option("--memory-limit", metavar="SIZE", help="Stop the script at this size, such as 512M or 2G."),
+    click.option(
+        "--time-limit",
+        metavar="TIME",
+        help="Stop an attempt after this long, such as 90s or 10m. Waits for quota do not count. Needs Linux.",
+    ),
+    click.option(
+        "--memory-limit",
+        metavar="SIZE",
+        help="Stop the script when it and its children hold this much, such as 512M or 2G. Needs Linux.",
+    ),
     click.option("--sequential", is_flag=True, help="Start no call early."),
-    click.option("--each", metavar="FILE", help="Run once for each row. In ARGS, {} is the row and {column} a field."),
+    click.option(
+        "--each",
+        metavar="FILE",
+        help="Run once for each row of FILE, or of standard input for -. In ARGS, {} is the row and {column} a field.",
+    ),
     click.option("--batch", "name", metavar="NAME", help="With --each: name the batch, so that it is safe to repeat."),
     click.option(
         "--format",
         type=click.Choice(("jsonl", "csv", "csv-header", "csv-no-header", "lines")),
-        help="With --each: how to read FILE.  [default: by its suffix, else lines]",
+        help="With --each: how to read FILE. With csv-no-header, {1} is the first column.  "
+        "[default: jsonl for .jsonl and .ndjson, csv for .csv and .tsv, else lines]",
     ),
-    click.option("--max-live", type=int, metavar="N", help="With --each: the most runs at once."),
+    click.option(
+        "--max-live",
+        type=int,
+        metavar="N",
+        help="With --each: the most runs at once.  [default on this machine: 4 for each core, up to 32]",
+    ),
     click.option("--max-failures", type=int, metavar="N", help="With --each: start no more runs after so many fail."),
     click.argument("script"),
     click.argument("args", nargs=-1, type=click.UNPROCESSED),

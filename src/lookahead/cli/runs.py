@@ -145,7 +145,10 @@ def show(client: Client, run_id: str, with_calls: bool, prompts: bool, as_json: 
 @json_option
 @run_argument
 def files(client: Client, run_id: str, into: str | None, force: bool, as_json: bool) -> None:
-    """List or fetch the files that a cluster run made or changed."""
+    """List or fetch the files that a cluster run made or changed.
+
+    Fetching those that it wrote above its folder, to `..`, needs --force.
+    """
     try:
         made = client.files(run_id, into, force)
     except Conflict:
@@ -179,7 +182,10 @@ def _print_files(made: Sequence[File]) -> None:
 @json_option
 @run_argument
 def logs(client: Client, run_id: str, follow: bool, as_json: bool) -> None:
-    """Print a run's standard output and standard error."""
+    """Print a run's standard output and standard error.
+
+    A local run's logs leave out what its subprocesses printed. With --json each line has a stream, offset and text.
+    """
     if follow:
         print_output(client, run_id, as_json)
         return
@@ -207,7 +213,10 @@ def cancel(
     as_json: bool,
     **filters: str | None,
 ) -> None:
-    """Stop runs: those named, those of a batch, or all that match the options. They can be resumed later."""
+    """Stop runs: those named, those of a batch, or all that match the options. They can be resumed later.
+
+    Choosing runs by options also stops the batches that match.
+    """
     if bool(run_ids) + (batch is not None) + (everything or any(value is not None for value in filters.values())) != 1:
         raise UsageError(
             "name the runs to cancel, or else choose them with --state, --submitter, --script or --all, or with --batch"
@@ -324,7 +333,8 @@ def retry(
 ) -> None:
     """Start a run, or a batch's failed runs, again, with the results that were paid for.
 
-    It prints the new run's id. No side effect is repeated unless you say so.
+    It prints the new run's id. No side effect is repeated unless you say so. A local retry rereads its script, and has
+    this shell's environment. On a cluster, --script=-m ships a module's edited project.
     """
     env = environment_of(variables)
     if batch is not None and run_id is None:
@@ -359,7 +369,12 @@ def settle(
     wait: bool,
     as_json: bool,
 ) -> None:
-    """Say whether a parked run's call took effect, and resume it."""
+    """Say whether a parked run's call took effect, and resume it.
+
+    For a command, --value is its exit code, its output, or {"returncode": 0, "stdout": "", "stderr": ""}. Inside a
+    side-effect tool only 0 and the last form count as the command's. Any other value is the tool's result, and the
+    rest of the tool is skipped.
+    """
     if done is None:
         raise UsageError(
             "say --done if the call took effect, or --not-done to make it again: `lookahead show` names it"
