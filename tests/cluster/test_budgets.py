@@ -114,7 +114,8 @@ def test_a_scripts_own_timeout_stands_still_while_it_waits_for_money(cluster, wr
 def test_waiting_runs_give_up_their_places_and_a_killed_gateway_spends_nothing_twice(start_cluster, write, start_sim):
     cluster, sim = start_cluster("--runners=1", "--gateways=2"), start_sim()
     cluster.command("down")
-    cluster.config.write_text(cluster.config.read_text().replace('role = "runner"', 'role = "runner"\ncapacity = 4'))
+    # With three places, a waiting run goes back at once even if the other has gone before it.
+    cluster.config.write_text(cluster.config.read_text().replace('role = "runner"', 'role = "runner"\ncapacity = 3'))
     cluster.command("up")
     cluster.command("team", "set", "poor", "--budget", "3000 tokens/month")
     poor, rich, script = Team(cluster, "poor").client, Team(cluster, "rich").client, write("loop", LOOP)
