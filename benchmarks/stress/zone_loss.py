@@ -4,13 +4,28 @@
 
 A run's loss is the most that one of its calls took beyond its own time, so a call that is made again counts.
 It also prints how much of that came after the loss. The rest is the age of a call that died with its sender.
+With `--slots 900`, the quota is full.
 It exits with 0 if 99% of the zone's runs lose under 10 s, and 99% of the others under 2 s.
 """
 
 import argparse
+import re
 import time
+from datetime import datetime
 
 import rig
+
+PARTS = "to notice and claim", "for a runner", "to replay", "for a slot"
+
+
+def restarts(cluster, lost_at):
+    """Yield the seconds of each of `PARTS`, for each run that the gateways have started again."""
+    logs = "".join((cluster.folder / "logs" / f"{name}.log").read_text() for name in cluster.gateways)
+    for stamp, steps in re.findall(r"(.*) INFO run \S+ goes on: (.*)", logs):
+        seconds = [float(step.split()[0]) for step in steps.split(", ")]
+        if (since := datetime.fromisoformat(stamp).timestamp() - lost_at) > 0:
+            yield since - sum(seconds), *seconds
+
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 for name, default in dict(rate=5, gateways=6, runners=300, slots=3000, fault=50, end=110).items():
@@ -44,7 +59,9 @@ with rig.cluster({"model": options.slots}, options.gateways, 3) as cluster:
             standstills[kind].append(options.end - at if is_stuck else max([0.0, *waits]))
     calm, stopped = [*cluster.delays(at - 40, at - 30).values()], cluster.samples[-1]["stopped"]
     standstills = {f"{kind}, after the loss": seconds for kind, seconds in standstills.items()}
-    for kind, seconds in {"before the loss": calm, **losses, **standstills}.items():
+    split = list(restarts(cluster, cluster.began + at))
+    parts = {f"restarted, {part}": [seconds[n] for seconds in split] for n, part in enumerate(PARTS)}
+    for kind, seconds in {"before the loss": calm, **losses, **standstills, **parts}.items():
         print(f"{kind}: {len(seconds)} runs;", *(f"{it:.0%} {rig.cut(seconds, it):.1f} s" for it in (0.5, 0.9, 0.99)))
 hit, others = rig.cut(losses["its gateways"] + losses["its runners"], 0.99), rig.cut(losses["neither"], 0.99)
 rig.finish(

@@ -9,6 +9,7 @@ from support.stand_in_runner import JOB
 from support.virtual import run_virtually
 
 from lookahead.calls import line as lines
+from lookahead.calls.bookings import Ask, Where
 from lookahead.calls.hub import Hub
 from lookahead.calls.line import Leg, Line, Question, Reply
 from lookahead.calls.recorder import Recorder
@@ -21,9 +22,10 @@ from lookahead.gateway.runs.attempt import Attempt
 from lookahead.gateway.runs.late_rows import save_late
 from lookahead.gateway.runs.programs import Program
 from lookahead.gateway.runs.witness import Witness
+from lookahead.quota.limit import Limit
 from lookahead.store.base import SEALED, Ending, Kind, Row
 from lookahead.store.queue import Claim, Crashes
-from lookahead.store.record import Record, Span
+from lookahead.store.record import Place, Record, Span, place_row
 
 pytestmark = pytest.mark.quick
 
@@ -140,3 +142,26 @@ async def test_a_script_is_adopted_only_into_a_record_that_is_its_own():
     assert continues(100) and continues(98) and continues(90, written=93)
     assert not continues(100, b"another script's") and not continues(101)
     assert not continues(5) and not continues(98, written=len(record.output[1])), "it no longer has what is lacking"
+
+
+def test_a_restart_is_logged_with_the_time_of_each_step(caplog):
+    async def main():
+        hub = Hub(MemoryStore(), {})
+        hub.declare({"model": Limit(1)})
+        (gate := hub.gates["model"]).resize(Limit(0))
+        attempt = Attempt(hub, Claim("run", 2, JOB, {}, Crashes()), AsyncMock(), Witness(Program(), Crashes()))
+        hub.store.epochs["run"] = 2
+        runner = MagicMock(boot="boot", home=((), ""), local=False, silent=False, guests={}, courier=None)
+        runner.name = "runner"
+        await asyncio.sleep(1)
+        attempt.start(runner, Record([place_row(1, Place("lost", "lost", (), "", ()))]), (), {}, True)
+        await asyncio.sleep(2)
+        for number in range(2):
+            attempt.hear(2, Ask(number, "key", Where("model"), "ask", None))
+        await asyncio.sleep(3)
+        gate.resize(Limit(2))
+        await asyncio.sleep(1)
+
+    with caplog.at_level("INFO"):
+        run_virtually(main())
+    assert caplog.messages == ["run run goes on: 1.00 s for a runner, 2.00 s to replay, 3.00 s for a slot"]

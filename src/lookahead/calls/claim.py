@@ -61,6 +61,7 @@ class Claimant(Protocol):
     is_muted: bool
 
     def tell(self, message: Any) -> None: ...
+    def note_grant(self, seconds: float) -> None: ...
     def use(self, quota: str) -> None: ...
     def seat_to_await(self, quota: str) -> asyncio.Future[None] | None: ...
     def take_seat_wait(self, quota: str) -> tuple[float, bool]: ...
@@ -86,7 +87,7 @@ class Claim:
         self._wake: asyncio.Future[None] | None = None
         self._waited, self._behind_guess = (0.0, False) if self.is_guess else claimant.take_seat_wait(ask.where.quota)
         self._budget_wait = self._rate_wait = self._rate_seconds = 0.0
-        self._shared_tokens, self._sent_at = 0, 0.0
+        self._shared_tokens, self._asked_at, self._sent_at = 0, self._now(), 0.0
         if place.server:
             place.server.users += 1
 
@@ -231,6 +232,7 @@ class Claim:
         if not self._is_sent:
             self._enter_as_sent(0.0)
         self._tell_grant()
+        self._claimant.note_grant(self._now() - self._asked_at)
 
     def _enter_as_sent(self, age: float) -> None:
         self._is_sent, self._sent_at, place = True, self._now() - age, self.place

@@ -96,6 +96,7 @@ class Claims:
         self._billing: asyncio.Task[None] | None = None
         self._has_seats, self._has_run_ended = True, False
         self.on_empty: Callable[[], None] | None = None  # Called when its last claim has ended.
+        self.on_first_grant: Callable[[float], None] | None = None  # Told for how long that call had asked for it.
         providers.attend(self)
         line.on(Ask, self._on_ask)
         self._on(End, lambda claim, end: claim.end(_checked_end(end)))
@@ -210,6 +211,11 @@ class Claims:
 
     def tell(self, message: Any) -> None:
         self._line.tell(message)
+
+    def note_grant(self, seconds: float) -> None:
+        on_first_grant, self.on_first_grant = self.on_first_grant, None
+        if on_first_grant:
+            on_first_grant(seconds)
 
     def use(self, quota: str) -> None:
         """Note that a call is about to line up under this quota, and take a seat in it if the run has none."""

@@ -93,6 +93,7 @@ class Attempt:
     def __init__(self, hub: Hub, claim: Claim, outcomes: Outcomes, witness: Witness) -> None:
         self._hub, self._claim, self._outcomes, self.witness = hub, claim, outcomes, witness
         run, epoch, job = claim.run, claim.epoch, claim.job
+        self._began = time.monotonic()
         self._runner: Runner | None = None
         self._adopting: asyncio.Future[bool] | None = None
         self._leaving_since: float | None = None
@@ -149,10 +150,16 @@ class Attempt:
         self.scribe.born = epoch
         self.scribe.add(place_row(epoch, Place(runner.name, runner.boot, *runner.home, ())))
         self._hub.counters["scripts_restarted"] += bool(record.places)
+        if record.places:
+            self.claims.on_first_grant = partial(self._log_restart, time.monotonic())
         self._join(runner)
         runner.entrust(run, epoch)
         self.assign(runner, epoch, record, calls, quotas, is_alone)
         self._brief()
+
+    def _log_restart(self, placed_at: float, slot_wait: float) -> None:
+        seconds = placed_at - self._began, max(0.0, time.monotonic() - slot_wait - placed_at), slot_wait
+        log.info("run %s goes on: %.2f s for a runner, %.2f s to replay, %.2f s for a slot", self._claim.run, *seconds)
 
     def assign(
         self,
