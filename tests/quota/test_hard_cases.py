@@ -1,8 +1,10 @@
 """A cluster's quota when it is full, crowded by a batch, or holds the calls of lost runners. All on a virtual clock."""
 
 import asyncio
+import functools
 import math
-from statistics import fmean, median
+import time
+from statistics import fmean, median, quantiles
 
 import pytest
 from support.providers import later
@@ -17,6 +19,7 @@ pytestmark = pytest.mark.quick
 
 TEAMS = {"batch": 1, "light": 1, "idle": 1}
 SMALL, ROW = Shape("small", 1, 8, 1, seconds=4, spread=0), Shape("row", 2, 6, 1, seconds=5)
+RESTART_SECONDS = 4.0  # From the loss of a zone until a script has replayed, on a cluster with room.
 
 
 @pytest.fixture(autouse=True)
@@ -173,6 +176,65 @@ def test_runs_that_outlive_a_lost_runner_keep_their_seats(gateways, seed):
     survivors, lost = run_virtually(scenario())
     assert max(run.longest_wait for run in survivors) < 1
     assert 5 < max(run.longest_wait for run in lost) < 45
+
+
+async def lose_a_zone(cluster):
+    """Return the seconds that each restarted run has lost a minute later, and each live run's longest slot wait."""
+    live, lost_at = [run for gateway in cluster.gateways for run in gateway.runs], time.monotonic()
+    calls = {run: run.awaited for run in live if run.awaited in run.flying}
+    restarted = cluster.lose_zone(longest=45, lease=15, restart=RESTART_SECONDS)
+    extra = {run: RESTART_SECONDS + (lost_at - calls[run].started if run in calls else 0) for run in restarted}
+    for run in live:
+        run.longest_wait = 0.0
+    await asyncio.sleep(60)
+    await cluster.finish([])
+    return [extra[run] + run.longest_wait for run in restarted], [run.longest_wait for run in live]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_lost_zone_does_not_look_like_room_for_a_batch(seed):
+    async def scenario():
+        cluster = Cluster(150, 3, seed=seed, gap=0.19)
+        await asyncio.sleep(1)
+        for _ in range(1000):
+            cluster.submit(ROW, is_batch=True)
+        await asyncio.sleep(40)
+        before = cluster.looks[-1]
+        cluster.looks.clear()
+        await lose_a_zone(cluster)
+        await asyncio.sleep(120)
+        return before, cluster.looks
+
+    before, looks = run_virtually(scenario())
+    assert max(look.live for look in looks[:160]) <= before.live
+    assert fmean(look.busy for look in looks[60:160]) > 0.6 * 150
+    assert fmean(look.busy for look in looks[260:]) > 0.95 * 150 and looks[-1].queued < before.queued - 100
+
+
+@functools.cache
+def losses_at_peak():
+    """Return what `lose_a_zone` does, for a quota that is nearly full, and mostly of guesses."""
+
+    async def scenario():
+        cluster = Cluster(450, 3, gap=0.19)
+        await asyncio.sleep(1)
+        arriving = asyncio.create_task(cluster.arrive(1, [Shape("wide", 4, 12, 1), Shape("long", 8, 5)], 200))
+        await asyncio.sleep(120)
+        assert fmean(look.busy for look in cluster.looks[-80:]) > 0.85 * 450
+        losses = await lose_a_zone(cluster)
+        arriving.cancel()
+        return losses
+
+    return run_virtually(scenario())
+
+
+def test_guesses_bear_the_slots_that_a_lost_zone_holds():
+    assert max(losses_at_peak()[1]) < 1
+
+
+@pytest.mark.xfail(reason="a call that dies with its runner is made again", raises=AssertionError, strict=True)
+def test_a_lost_zones_runs_lose_under_ten_seconds():
+    assert quantiles(losses_at_peak()[0], n=100, method="inclusive")[-1] < 10
 
 
 def with_a_lost_call():

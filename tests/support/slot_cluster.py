@@ -42,11 +42,11 @@ class Shape(NamedTuple):
 class Call:
     def __init__(self, run, seconds):
         self.owner, self.run, self.key, self.seconds = run, run.name, "", seconds
-        self.started = self.took = None
+        self.started = self.took = self.gate = None
         self.is_guess, self.done = False, asyncio.Event()
 
     def admit(self, waited, behind_guess):
-        cluster = self.owner.cluster
+        cluster, self.gate = self.owner.cluster, self.owner.gate
         self.started, self.owner.longest_wait = time.monotonic(), max(self.owner.longest_wait, waited)
         self.owner.first_call = min(self.owner.first_call, self.started - self.owner.submitted)
         cluster.waits_behind_guesses += [waited] * behind_guess
@@ -67,7 +67,7 @@ class Call:
                 self.done.set()
 
     def release(self, **how):
-        gate, self.is_guess = self.owner.gate, False
+        gate, self.gate, self.is_guess = self.gate or self.owner.gate, None, False
         gate.quota.release(self, gate.now(), **how)
         gate.stir()
 
@@ -87,7 +87,7 @@ class Call:
             self._end.cancel()
             self._land(hung_up=True)
         elif self.is_guess:
-            self.owner.gate.quota.abandon(self)
+            self.gate.quota.abandon(self)
 
 
 class Run:
@@ -95,6 +95,7 @@ class Run:
         self.cluster, self.name, self.shape, self.owner = cluster, name, shape, Owner("", shape.name, 0, team)
         self.submitted, self.first_call, self.ended = time.monotonic(), math.inf, math.inf
         self.longest_wait = self.in_order = 0.0
+        self.awaited = None  # Its needed call.
         self.flying, self._calls, self._stage, self._quotas = set(), [], 0, set()
 
     @property
@@ -107,7 +108,9 @@ class Run:
         gateway.admission.expect(self, gateway.admission.programs[self.shape.name], self.owner.team)
         self._task = asyncio.create_task(self._play())
 
-    async def _play(self, is_new=True):
+    async def _play(self, is_new=True, after=0.0):
+        if after:
+            await asyncio.sleep(after)
         seated = self.gate.join(self.name, self.owner)
         await asyncio.wait([seated], timeout=0.25)
         self.gateway.admission.started(self, self._quotas)
@@ -146,27 +149,44 @@ class Run:
 
     async def _ask(self, call):
         if call.started is not None:
-            self.gate.quota.promote(call)
+            call.gate.quota.promote(call)
         else:
             call.drop()
             self.gate.quota.need(call, self.name, self.gate.now(), 0, self.owner)
-        call.is_guess = False
+        call.is_guess, self.awaited = False, call
         self.gate.stir()
         await call.done.wait()
 
-    def lose_runner(self, longest):
-        """Resume it elsewhere. Its calls go on unseen, and keep their slots until they are `longest` seconds old."""
+    def lose_runner(self, longest, after=0.0):
+        """Resume it `after` a while. Its calls go on unseen, and keep their slots until `longest` seconds old."""
         self._task.cancel()
         waiting = self.gate.quota.holders() if self._calls else ()
         for call in self._calls:
             if call.started is None and call in waiting:
                 call.release()
         for call in self.flying:
-            self.gate.quota.lose_sight(call)
+            call.gate.quota.lose_sight(call)
             asyncio.get_running_loop().call_at(call.started + longest, call.release)
         self.flying = set()
         self.gate.leave(self.name)
-        self._task = asyncio.create_task(self._play(is_new=False))
+        self._task = asyncio.create_task(self._play(False, after))
+
+    def move(self, gateway):
+        """Go on at another gateway. Its calls in flight keep the old one's slots, and the others line up again."""
+        holders = self.gate.quota.holders() if self._calls else ()
+        waiting = [(call, call.is_guess) for call in self._calls if call.started is None and call in holders]
+        for call, _ in waiting:
+            call.release()
+        self.gate.leave(self.name)
+        self.gateway.runs.remove(self)
+        self.gateway, self.gate = gateway, gateway.gate
+        gateway.runs.add(self)
+        self.gate.join(self.name, self.owner)
+        for call, is_guess in waiting:
+            if is_guess:
+                call.propose(call._odds, call._number)
+            else:
+                self.gate.quota.need(call, self.name, self.gate.now(), 0, self.owner)
 
 
 class Gateway:
@@ -252,8 +272,9 @@ class Cluster:
         self.slowdown, self.slot_seconds, self.dice = 1.0, 0.0, random.Random(seed)
         self._names = (f"{seed}-{number}" for number in count())
         self.gateways = [Gateway(self, f"gateway{number:02}") for number in range(gateways)]
-        works = [self._look(), *(work() for each in self.gateways for work in (each.beat, each.claim))]
-        self._tasks = [asyncio.create_task(work) for work in works]
+        self._tasks = [asyncio.create_task(self._look())]
+        for each in self.gateways:
+            each.tasks = [asyncio.create_task(work()) for work in (each.beat, each.claim)]
 
     queued = property(lambda self: sum(map(len, self.queues.values())))
     live = property(lambda self: sum(len(gateway.runs) for gateway in self.gateways))
@@ -289,8 +310,36 @@ class Cluster:
     async def finish(self, runs):
         while any(run.ended == math.inf for run in runs):
             await asyncio.sleep(1)
-            for task in self._tasks + [run._task for gateway in self.gateways for run in gateway.runs]:
+            tasks = [task for each in self.gateways for task in (*each.tasks, *(run._task for run in each.runs))]
+            for task in self._tasks + tasks:
                 assert not task.done(), task.exception()
+
+    def lose_zone(self, longest, lease, restart):
+        """Lose a third of the gateways and of the runners, which is noticed at once. Return the runs that restart.
+
+        They do so after `restart` seconds. A lost gateway's slots are freed as the calls in them end, but those of lost
+        runners only after the `lease` and the `longest` call.
+        """
+        runs = [run for run in self.runs if any(run in each.runs for each in self.gateways)]
+        lost, self.gateways = self.gateways[::3], [each for n, each in enumerate(self.gateways) if n % 3]
+        restarted = self.dice.sample(runs, len(runs) // 3)
+        unheard = {each: sum(len(run.flying) for run in restarted if run.gateway is each) for each in lost}
+        for run in restarted:
+            run.lose_runner(longest * (run.gateway not in lost), restart)
+        for run in (run for run in runs if run.gateway in lost):
+            run.move(self.dice.choice(self.gateways))
+        for gateway in lost:
+            for task in gateway.tasks:
+                task.cancel()
+            self._tasks.append(asyncio.create_task(self._reclaim(gateway, unheard[gateway], lease + longest)))
+        return restarted
+
+    async def _reclaim(self, gateway, unheard, seconds):
+        row, until = self.rows[gateway.boot], time.monotonic() + seconds
+        while True:
+            held = gateway.gate.demand().busy + (time.monotonic() < until) * unheard * 5 // 4  # As a ledger's bounds.
+            self.rows[gateway.boot] = row = row._replace(state="silent", held={POOL: min(row.held[POOL], held)})
+            await asyncio.sleep(BEAT_SECONDS)
 
     async def _look(self):
         while True:

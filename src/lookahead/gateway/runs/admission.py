@@ -1,8 +1,9 @@
 """Which queued runs the quotas can feed. The others stay queued, where they hold no process and no memory.
 
 A quota is full when needed calls, in flight or waiting, are a little more than its slots, or when they wait long.
-Guesses do not count, since they give way. A full quota still lets in the runs of whoever has less than a fair part
-of it, so that a newcomer does not wait for another's long runs to end. A team's fair part goes by its weight.
+Guesses do not count, since they give way. Slots that lost calls or lost gateways hold are left out, or a lost zone
+would look like room. A full quota still lets in the runs of whoever has less than a fair part of it, so that a newcomer
+does not wait for another's long runs to end. A team's fair part goes by its weight.
 
 No guess starts in a quota that seats fill, so one team's batch would cost all others their lookahead. While those have
 guesses, a batch starts only as many runs as leave them room, within their shares. That room partly idles, so it
@@ -259,8 +260,10 @@ class Admission:
             if demand.oldest_wait > _LONG_WAIT_SECONDS:
                 runs = 0
             elif share.pool.kind == "slots":
+                lost = sum(it.held.get(share.name, 0) for it in self._peers.members if it.state != "live")
+                usable = share.pool.total - lost - demand.lost - sum(it.lost for it in wants)
                 # The others divide the same free part, so what this gateway has added since its beat is its own.
-                free = _OVERFILL * share.pool.total - reported.pending - sum(it.pending for it in wants)
+                free = _OVERFILL * usable - reported.pending - sum(it.pending for it in wants)
                 starting = sum(
                     base_of(quota) not in each.needed and each.program.may_need(quota)
                     for each in self._starting.values()
@@ -269,7 +272,7 @@ class Admission:
                 runs = math.ceil(free / gateways) - (pending - reported.pending)
                 if one_by_one:
                     scripts = demand.seats + demand.runs_waiting + sum(it.scripts for it in wants)
-                    runs = max(runs, share.pool.total - scripts)
+                    runs = max(runs, usable - scripts)
             else:
                 runs = _UNSEATED - demand.runs_waiting
             if share.pool.kind == "slots":  # It comes before the quota's rates.
