@@ -44,6 +44,35 @@ A gateway now deposes all in one statement with one sweep, frees all shares in a
 The 3,914 slots that stayed held for 97 s were the rule at work: the lease, and 1.5 times the longest call.
 The old primary took three minutes to rewind. It forces a checkpoint on the new one, and reads from it.
 
+### At a full quota
+
+On 93 machines, restarted runs stalled for 16 to 31 s at the median. **We guessed that they waited for slots, and that was wrong** for a quota that guesses fill.
+The guesses bear the slots that lost calls hold. A restarted run waits only if the live runs' needed calls outnumber the slots that are left, and there they were under a third of the quota.
+
+| Seconds for a restarted run: median, 99% | The age of its lost call | Until it asks again | For a slot |
+|---|---|---|---|
+| Virtual clock: 2,400 slots, 89% busy, 617 live runs | 5.6, 27 | 4, as given | 0.0, 0.0 |
+| The same at twice the rate, with no permits to bound its 1,483 live runs | 5.4, 28 | 4, as given | 31, 40 |
+| `zone_loss.py --gateways 3 --runners 90 --slots 900`: 94% busy, 279 live runs | 4.1, 24 | 3.1, 5.0 until it has a runner | 0.9, 2.4, with the save |
+| 21 real machines with real scripts, 80% to 90% busy: 64 restarted runs | | 5.8, 15 | 0, 0 |
+
+What is left is the start and the replay. On the 21 machines those took 2 to 11 s, after 4 s to notice. Seven real scripts that restarted on one machine took about 0.8 s of CPU each.
+So 1,900 need about 1,500 s of it, from runners that have just lost a third of their cores and were 64% busy before. That would explain the 93 machines, but it is a calculation.
+A gateway now logs each restart's seconds for a runner, for its replay and for its first slot. To start resumed scripts before new ones was not built: in the first ten seconds, new ones are at most a fifth of all starts.
+
+**A lost zone looked like room.** Admission compares the needed calls with the whole quota. Those of lost runners leave that count, as do the calls in flight of a lost gateway, but their slots stay taken.
+So a queued batch came in just when there was least room. Admission now leaves those slots out.
+
+| A batch, when a zone is lost | Live runs: before, and the most after | The others' longest wait: median, 99% | The restarted runs' |
+|---|---|---|---|
+| Virtual clock, 450 slots: before | 518, **951** | 14.5 s, 15.8 s | 42 s, 51 s |
+| Now | 518, no rise | 2.2 s, 3.0 s | 33 s, 42 s |
+| Stand-in runners, 150 slots, two runs: before | 172, 211 and 219 | 11 and 13 s, 17 and 26 s | 64 s, 66 s |
+| Now | 172, 172 and 185 | 9 and 11 s, 13 and 22 s | 63 s, 65 s |
+
+On the virtual clock as many calls ended, within 2%. The runs in real time had a load average near 90, and their waits include the failover, so they show only the live runs for sure. They ended 13.5 and 15.6 calls a second before, and 12.4 and 13.4 now.
+A restarted run of a batch still waits until its lost call must have ended. A program with less than its fair part still gets in, so a mix of five programs gained nothing.
+
 ## A primary that is only late
 
 At `42fd80e6` on real machines, a burst kept the primary's machine 96% busy. Every ten seconds or so its node's query for the server's position took over 1.9 s.

@@ -158,3 +158,9 @@ Two were the product's, and both were older than the change that was being teste
 | A rolling restart, where an archive node never stopped | The product's, by reading: the node's log was not kept. Its steps await queries by `asyncio.wait_for`, which in Python 3.11 drops a cancellation that comes just as the query ends. SIGTERM is such a cancellation. | `core/waiting.py`, for every timed wait in the source. ruff refuses the other. |
 | A command's last output | `kill -STOP` returns before each thread has stopped, so the script's relay could still take the line. | The command waits until all have stopped. |
 | Clients against a server that misbehaves | A side effect that fails beside guesses parks, and whether a guess is there depends on the schedule. | Each case runs in order, where it must be equal to the end, and ahead, where it must be equal up to such a park. |
+
+## Two runs that wait for one budget
+
+A test expected both of a team's runs to go back to the queue at once, from a runner with four places. That happens only while they leave too few places.
+If one came to wait a moment before the other, it went, and the second then rightly stayed for two minutes, which was also the test's timeout. A sleep in one script failed the test at the same line.
+The first failure's log was not kept, so this is a cause, and not proved to be that one. The runner now has three places, and the test passes with that sleep. A test on the virtual clock has both orders with four.
