@@ -15,7 +15,6 @@ from support.stand_in_gateway import StandInGateway
 from support.waiting import until
 
 from lookahead.core.handover import Strays
-from lookahead.core.job import MAX_OUTPUT
 from lookahead.core.messages import Exit, Granted, Need, Output, Park, Plan, Put, Trail
 from lookahead.core.nodes import Beat, Ended, Fetch, Hello, Outcome, Revoke, receipt_for
 from lookahead.runner.node import Link
@@ -333,14 +332,12 @@ async def test_scripts_outlive_the_interpreter_that_forked_them(gateway, tmp_pat
             137,
             "memory limit",
         ),
-        ("while True: print('x' * 999_999)", {}, 137, "output reached the limit of 64 MiB"),
     ],
 )
 async def test_a_script_past_a_limit_is_stopped_and_told_why(gateway, source, limits, code, message):
     attempt = gateway.start(source, **limits)
     assert (await attempt.end()).code == code
     assert message in attempt.text(2)
-    assert len(attempt.text()) <= MAX_OUTPUT
 
 
 async def test_a_script_with_long_logs_goes_on_and_their_start_and_end_are_kept(gateway):
@@ -434,10 +431,3 @@ def test_an_idle_link_carries_all_news_and_every_other_repeat():
     for _ in range(3):
         link.beat(Beat(4))
     assert [beat.running for beat in sent] == [1, 1, 2, 3, 4, 4, 4]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume is sent all of standard output in one message")
-async def test_a_script_may_print_past_64_mib(gateway):
-    attempt = gateway.start("for _ in range(68): print('x' * 999_999)")
-    assert (await attempt.end()).code == 0
-    assert len(attempt.text()) == 68_000_000

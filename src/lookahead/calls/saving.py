@@ -15,7 +15,7 @@ from lookahead.calls.hub import Hub
 from lookahead.calls.line import Line
 from lookahead.calls.saver import Draft
 from lookahead.core.forms import is_well_formed
-from lookahead.core.kept import Tally
+from lookahead.core.kept import OVERFLOW, Overflow, Tally
 from lookahead.core.limits import PASSED
 from lookahead.core.superseded import SUPERSEDED
 from lookahead.core.wire import fit, record
@@ -113,6 +113,7 @@ def _check_ending(ending: Ending) -> None:
         any(type(notes.get(name, "")) is not str for name in ("error", PASSED))
         or any([*map(type, pair)] != [int, int] for pair in ranges)
         or ("files" in notes and not is_well_formed(fit(Tally, notes["files"])))
+        or (OVERFLOW in notes and not is_well_formed(fit(Overflow, notes[OVERFLOW])))
     ):
         raise ValueError("a runner has sent an ending with malformed notes")
 

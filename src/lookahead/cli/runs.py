@@ -31,7 +31,6 @@ from lookahead.client.describe import (
 from lookahead.core import limits
 from lookahead.core.errors import UsageError, say
 from lookahead.core.kept import ENVIRONMENT, KEPT, LEFT_OUT, File
-from lookahead.core.messages import Output
 from lookahead.report.summary import limit_passed, printable
 from lookahead.store.base import Run
 from lookahead.store.batches import BatchStatus
@@ -189,9 +188,9 @@ def logs(client: Client, run_id: str, follow: bool, as_json: bool) -> None:
     if follow:
         print_output(client, run_id, as_json)
         return
-    for number, data in enumerate(client.logs(run_id), 1):
-        if data:
-            output_printer(as_json)(Output(number, 0, data))
+    show = output_printer(as_json)
+    for piece in client.output(run_id):
+        show(piece)
 
 
 @click.command()

@@ -48,4 +48,5 @@ def replayed(client: Client, run_id: str, watcher: replay.Watcher | None = None)
         pinned = folder if script.startswith(folder) else None
         stdout, _ = client.logs(run_id)
         record, packs = client.record(run_id), partial(client.folder_pack, run_id)
+        record.output[1] += b"".join(piece.data for piece in client.overflow(run)) if record.loose else b""
         return replay.verify(script, args, settings, record, run.ending.code, stdout, pinned, watcher, packs)

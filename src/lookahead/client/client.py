@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
-from itertools import islice
+from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, NamedTuple, TypedDict, Unpack
 
 from lookahead.client import folder
@@ -27,7 +27,7 @@ from lookahead.core.settings import run_folder, state_folder
 from lookahead.core.superseded import kept_size, last_try
 from lookahead.script.options import settings_for
 from lookahead.store.base import Kind, Run
-from lookahead.store.endings import ACTIVE, error_of, exit_code, outcome_of, tally_of
+from lookahead.store.endings import ACTIVE, error_of, exit_code, outcome_of, overflow_of, tally_of
 
 if TYPE_CHECKING:
     from lookahead.client.backend import Backend, BatchBackend, Origin
@@ -208,7 +208,10 @@ class Client:
         for run in self.list(_SEARCHED_FOR_FAILURES):
             if (outcome := outcome_of(run)) in FAILURES:
                 with suppress(UnknownRun):  # It has just been deleted.
-                    yield Failure(run, error_of(run, self.logs(run.id)[1] if outcome == "errored" else b"") or outcome)
+                    yield Failure(run, error_of(run, self._errors(run) if outcome == "errored" else b"") or outcome)
+
+    def _errors(self, run: Run) -> bytes:
+        return last_try(run.ending, bytes(self.record(run.id, [Kind.OUTPUT]).output[2]), stream=2)
 
     def show(self, run_id: str) -> Run:
         return self._backend.run(run_id)
@@ -232,9 +235,31 @@ class Client:
 
     def logs(self, run_id: str) -> tuple[bytes, bytes]:
         """Standard output and standard error so far. A finished run has only the last try of a step that was cut."""
-        output = self.record(run_id, [Kind.OUTPUT]).output
-        ending = self.show(run_id).ending if isinstance(self._backend, Remote) else None
-        return last_try(ending, bytes(output[1])), last_try(ending, bytes(output[2]), stream=2)
+        pieces = [*self.output(run_id)]
+        stdout, stderr = (b"".join(piece.data for piece in pieces if piece.stream == number) for number in (1, 2))
+        return stdout, stderr
+
+    def output(self, run_id: str) -> Iterator[Output]:
+        """As `logs`, in pieces: all of standard output, and then standard error."""
+        run = self.show(run_id) if isinstance(self._backend, Remote) else None  # First, so that no part is missed.
+        output, ending = self.record(run_id, [Kind.OUTPUT]).output, run.ending if run else None
+        offset = 0
+        for data in chain([last_try(ending, bytes(output[1]))], self._last_of_overflow(run) if run else ()):
+            if data:
+                yield Output(1, offset, data)
+                offset += len(data)
+        if data := last_try(ending, bytes(output[2]), stream=2):
+            yield Output(2, 0, data)
+
+    def overflow(self, run: Run) -> Iterator[Output]:
+        """The standard output of a finished run that follows what is in its `record`."""
+        if isinstance(self._backend, Remote) and (found := overflow_of(run)):
+            numbers = found.pieces_from(0)
+            pieces = self._backend.pieces(run.id, found.attempt, numbers.start, numbers.stop)
+            yield from (Output(1, *found.unpack(number, piece)) for number, piece in zip(numbers, pieces, strict=True))
+
+    def _last_of_overflow(self, run: Run) -> Iterator[bytes]:
+        return (last_try(run.ending, piece.data, piece.offset) for piece in self.overflow(run))
 
     def checkout(self, run_id: str, into: Path) -> Origin:
         """The code of a run. A cluster's is unpacked into this empty folder, and a local run's stays where it is."""
@@ -511,7 +536,8 @@ class Client:
         """What has become of each row of a batch so far, in order and in constant memory, or only of the `failed`."""
         from lookahead.store.batches import FAILURES, OUTCOMES
 
-        return self._batches.results(self.batch(name), FAILURES if failed else OUTCOMES, True)
+        found = self._batches.results(self.batch(name), FAILURES if failed else OUTCOMES, True)
+        return (row._replace(stdout=b"".join([row.stdout, *self._last_of_overflow(row.run)])) for row in found)
 
     def batch_args(self, name: str) -> Sequence[str]:
         """The arguments of a batch's first rows, one after another. They tell `pack` which files the rows name."""

@@ -2,6 +2,8 @@
 
 The contents are joined in the order of the index, and cut into pieces that are numbered from 1. Piece 0 is the index,
 and is saved last. Each piece is compressed and then sealed. The run's ending names the attempt whose pieces count.
+
+Standard output that the record had no room for follows the files, in pieces of its own.
 """
 
 from __future__ import annotations
@@ -17,7 +19,9 @@ from lookahead.core.job import MIB
 VERSION = 1
 MAX_KEPT_BYTES = 8192 * MIB
 MAX_KEPT_FILES = 250_000
+MAX_PRINTED = 8192 * MIB  # To standard output. It stops a script that would print for ever.
 PIECE = MIB
+OVERFLOW = "overflow"  # The name of that note.
 KEPT, DELETED, LEFT_OUT = "kept", "deleted", "left out"
 # A database applies such a file to its namesake, whichever version of that it was written for.
 LOGS = "-wal", "-shm", "-journal", ".wal"
@@ -53,6 +57,27 @@ class Tally(NamedTuple):
 
     def as_notes(self) -> dict[str, Any]:
         return {"files": tuple(self if self.lost else self[:-1])}
+
+
+class Overflow(NamedTuple):
+    """What a run's ending says about the standard output that follows what is in its record."""
+
+    attempt: int
+    first_piece: int
+    start: int  # These two are offsets in the stream.
+    end: int
+
+    def as_notes(self) -> dict[str, Any]:
+        return {OVERFLOW: tuple(self)}
+
+    def pieces_from(self, offset: int) -> range:
+        """The numbers of the pieces that have its bytes from this offset on."""
+        skipped, count = max(0, offset - self.start) // PIECE, -((self.start - self.end) // PIECE)
+        return range(self.first_piece + skipped, self.first_piece + count) if offset < self.end else range(0)
+
+    def unpack(self, number: int, piece: bytes) -> tuple[int, bytes]:
+        """Return the offset and the bytes of one of its pieces."""
+        return self.start + (number - self.first_piece) * PIECE, zlib.decompressobj().decompress(piece, PIECE)
 
 
 def piece_name(run: str, attempt: int, number: int) -> str:

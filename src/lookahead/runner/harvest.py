@@ -175,23 +175,28 @@ class Harvester:
         """
         if not (files := await asyncio.to_thread(changes, root, before, above=True)):
             return None
-        pieces, count, saving = _contents(root, files), 0, deque[asyncio.Task[None]]()
-        try:
-            while (piece := await asyncio.to_thread(next, pieces, None)) is not None:
-                count += 1
-                saving.append(asyncio.create_task(self._save(run, attempt, count, piece)))
-                if len(saving) == MOST_IN_FLIGHT:
-                    await saving.popleft()
-            await asyncio.gather(*saving)
-        finally:
-            for task in saving:
-                task.cancel()
+        count = await self.save_pieces(run, attempt, 1, _contents(root, files))
         left_out = [file for file in files if file.fate == LEFT_OUT]
         named = [file for file in files if file.fate != LEFT_OUT] + left_out[:MAX_KEPT_FILES]
         await self._save(run, attempt, 0, await asyncio.to_thread(kept.write_index, named))
         deleted = sum(file.fate == DELETED for file in files)
         lost = sum(file.reason != kept.ENVIRONMENT for file in left_out)
         return Tally(attempt, count, len(files) - deleted - len(left_out), deleted, len(left_out), lost)
+
+    async def save_pieces(self, run: str, attempt: int, first: int, pieces: Iterator[bytes]) -> int:
+        """Number them from `first`, and return how many there were, once all are saved. The iterator may block."""
+        count, saving = 0, deque[asyncio.Task[None]]()
+        try:
+            while (piece := await asyncio.to_thread(next, pieces, None)) is not None:
+                saving.append(asyncio.create_task(self._save(run, attempt, first + count, piece)))
+                count += 1
+                if len(saving) == MOST_IN_FLIGHT:
+                    await saving.popleft()
+            await asyncio.gather(*saving)
+        finally:
+            for task in saving:
+                task.cancel()
+        return count
 
     async def _save(self, run: str, attempt: int, number: int, data: bytes) -> None:
         piece = FilePiece(run, attempt, number, data)

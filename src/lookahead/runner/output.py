@@ -10,7 +10,8 @@ The script itself keeps its replayed lines from standard error: see `script.outp
 commands and of C code. Until replay is over, those that equal saved ones are dropped here. The script also names
 the writes of a first try, which are superseded if nothing else was written between them.
 
-Standard error is not compared, so it may be of any length. Past `MAX_OUTPUT`, only the end of each attempt's is kept.
+Only the first `MAX_OUTPUT` bytes of a stream are saved as they come. Further standard output goes to a `spool`.
+Standard error is not compared, and past that only the end of each attempt's is kept.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from __future__ import annotations
 import re
 from bisect import insort
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate
 from zlib import crc32
 
@@ -41,6 +42,7 @@ class Stream:
         self.differs = False  # The replayed bytes are not the saved ones.
         self.has_skipped = False  # Replay has just left the last of the saved bytes behind.
         self._at, self._end = 0, saved  # Replay's place among the saved bytes.
+        self.on_overflow: Callable[[bytes], object] = len  # It is given the new bytes that there is no room for.
 
     @property
     def replaying(self) -> bool:
@@ -52,7 +54,10 @@ class Stream:
 
     def take_new(self, data: bytes) -> Output | None:
         """As `take`, for what the script knows to be new."""
-        return self._add(data[: max(0, MAX_OUTPUT - self.length)])
+        room = max(0, MAX_OUTPUT - self.length)
+        if len(data) > room:
+            self.on_overflow(data[room:])
+        return self._add(data[:room])
 
     def take_end(self) -> Output | None:
         """Return what was held for the attempt's end."""
@@ -102,7 +107,7 @@ class Printed(Stream):
         while self.replaying and not self.differs and (end := self._loose_until()):
             self._skip_to(end)
             new = self._sift(b"")
-        return self._add(new)
+        return self.take_new(new)
 
     def _sift(self, data: bytes) -> bytes:
         held = self._held
@@ -222,8 +227,9 @@ def _lines(data: bytes) -> list[bytes]:
 
 def is_replay_of(saved: Saved, printed: bytes) -> bool:
     """Whether a whole replay has printed what is saved, but for what steps printed before they were made again."""
-    stream = Printed(saved)
-    return not (stream.take(printed) or stream.finish() or stream.differs or stream.replaying)
+    stream, overflow = Printed(saved), bytearray()
+    stream.on_overflow = overflow.extend
+    return not (stream.take(printed) or stream.finish() or overflow or stream.differs or stream.replaying)
 
 
 def stream_of(number: int, saved: Saved | None) -> Stream:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 
 from lookahead.core.errors import PARKED, STOPPED
-from lookahead.core.kept import Tally
+from lookahead.core.kept import OVERFLOW, Overflow, Tally
 from lookahead.store.base import Run
 
 ACTIVE = ("queued", "running")
@@ -26,6 +26,11 @@ def exit_code(run: Run) -> int | None:
 def tally_of(run: Run) -> Tally | None:
     fields = run.ending and run.ending.notes.get("files")
     return Tally(*fields[: len(Tally._fields)]) if fields else None
+
+
+def overflow_of(run: Run) -> Overflow | None:
+    fields = run.ending and run.ending.notes.get(OVERFLOW)
+    return Overflow(*fields[: len(Overflow._fields)]) if fields else None
 
 
 def reason_of(run: Run) -> str | None:

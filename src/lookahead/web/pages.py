@@ -21,7 +21,7 @@ from lookahead.core.api import Refused, UnknownRun
 from lookahead.core.budgets import team_cells, usage_cells
 from lookahead.core.config import Config, Node
 from lookahead.core.job import Job
-from lookahead.core.kept import LEFT_OUT, File, read_index
+from lookahead.core.kept import LEFT_OUT, File, Overflow, read_index
 from lookahead.core.superseded import last_try
 from lookahead.core.waiting import wait_for
 from lookahead.gateway.front.access import as_shown
@@ -33,7 +33,7 @@ from lookahead.report.life import phases
 from lookahead.report.picture import svg
 from lookahead.report.summary import summarise, timeline_of, timeline_rows
 from lookahead.store.base import Kind, Row, Run
-from lookahead.store.endings import ACTIVE, error_of, exit_code, tally_of
+from lookahead.store.endings import ACTIVE, error_of, exit_code, overflow_of, tally_of
 from lookahead.store.history import History, Life
 from lookahead.store.recent import Recent
 from lookahead.store.record import Record, Span
@@ -150,12 +150,18 @@ class Pages:
         flights = await self._fleet.flights(life.gateways[-1], name) if run.state == "running" else []
         rows = await self._read(store.rows(name, [*timeline_rows(run), Kind.PLACE]))
         tails = [await self._read(store.tail(name, stream, _MOST_OUTPUT)) for stream in (1, 2)]
+        if overflow := overflow_of(run):
+            tails[0] = overflow.end, await self._read(self._overflows_end(name, overflow))
         tails = [(size, last_try(run.ending, tail, size - len(tail), n)) for n, (size, tail) in enumerate(tails, 1)]
         job = await self._read(self._desk.job(name))
         place = await self._read(self._desk.place(name)) if run.state == "queued" else None
         files = await self._read(self._files(run))
         # Drawing must not hold up the gateway's calls.
         return await asyncio.to_thread(self._run_page, life, job, rows, flights, tails, place, files)
+
+    async def _overflows_end(self, run: str, overflow: Overflow) -> bytes:
+        pieces = self._desk.bundles.overflow(run, overflow, overflow.end - _MOST_OUTPUT)
+        return b"".join([piece.data async for piece in pieces])
 
     async def _files(self, run: Run) -> list[File]:
         """Return the files that a run made or changed: first those that were left out, then the shallow ones."""

@@ -14,6 +14,7 @@ from collections.abc import AsyncGenerator, Collection
 from lookahead.core import bundle, kept
 from lookahead.core.api import Refused
 from lookahead.core.channel import Channel
+from lookahead.core.messages import Output
 from lookahead.core.nodes import Bundle, FilePiece, FilePieceKept
 from lookahead.core.sealing import Seal
 from lookahead.gateway.front.packs import MOST_HELD
@@ -123,3 +124,10 @@ class Bundles:
             if (piece := self._seal.open(kept.piece_name(run, attempt, number), sealed)) is None:
                 raise Refused(f"the files of run {run} were encrypted under another secret: restore that secret")
             yield piece
+
+    async def overflow(self, run: str, overflow: kept.Overflow, offset: int) -> AsyncGenerator[Output, None]:
+        """Yield the standard output that the run's record had no room for, from this offset on."""
+        for number in overflow.pieces_from(offset):
+            (piece,) = [piece async for piece in self.pieces(run, overflow.attempt, range(number, number + 1))]
+            at, data = await asyncio.to_thread(overflow.unpack, number, piece)
+            yield Output(1, max(at, offset), data[max(0, offset - at) :])

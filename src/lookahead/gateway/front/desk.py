@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from contextlib import aclosing
 from functools import partial
 from typing import Any
 
@@ -27,6 +28,7 @@ from lookahead.gateway.runs.outcomes import Outcomes
 from lookahead.record import trail
 from lookahead.store.base import Kind, Run
 from lookahead.store.cleanup import STOPPING_SECONDS, Cleanup
+from lookahead.store.endings import overflow_of
 from lookahead.store.folders import with_folder
 from lookahead.store.postgres import PostgresStore
 from lookahead.store.queue import Queue
@@ -93,11 +95,16 @@ class Desk:
             self._peers.hurry()
         return new
 
-    def follow(
+    async def follow(
         self, run: str, offsets: Sequence[int] = (0, 0), base: int | None = None
     ) -> AsyncGenerator[Output | Run, None]:
         """Saved output from these offsets on, and then the run, once it has ended or parked."""
-        return self._followers.follow(run, offsets, base)
+        async with aclosing(self._followers.follow(run, offsets, base)) as items:
+            async for item in items:
+                if isinstance(item, Run) and (overflow := overflow_of(item)):
+                    async for piece in self.bundles.overflow(run, overflow, offsets[0]):
+                        yield piece
+                yield item
 
     async def run(self, run: str) -> Run:
         if found := await self.store.run(run):

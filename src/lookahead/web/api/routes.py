@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import codecs
 import json
 import zlib
 from collections.abc import AsyncGenerator, Awaitable, Callable
@@ -15,11 +16,12 @@ from lookahead.client.describe import describe, describe_batch, describe_file, d
 from lookahead.core import kept
 from lookahead.core.messages import Output
 from lookahead.core.parking import LOST_RECORD
+from lookahead.core.superseded import last_try
 from lookahead.gateway.front.access import as_shown
 from lookahead.gateway.front.follow import PAST_THE_END
 from lookahead.store.base import Kind, Run
-from lookahead.store.batches import FAILURES, OUTCOMES
-from lookahead.store.endings import ACTIVE, tally_of
+from lookahead.store.batches import FAILURES, OUTCOMES, RowResult
+from lookahead.store.endings import ACTIVE, overflow_of, tally_of
 from lookahead.web.api import shapes
 from lookahead.web.api.calls import Call
 from lookahead.web.api.errors import Rejection
@@ -192,9 +194,26 @@ async def get_results(call: Call) -> Chunks:
     async def lines() -> Chunks:
         async with aclosing(batches.results.read(batch, 0, FAILURES if call.query.failed else OUTCOMES, True)) as rows:
             async for row in rows:
-                yield f"{json.dumps(describe_result(as_shown(call.caller, row)))}\n".encode()
+                async for chunk in _line(call, row):
+                    yield chunk
 
     return lines()
+
+
+async def _line(call: Call, row: RowResult) -> Chunks:
+    """A row as a line of JSON. Standard output that is too long to hold comes last, and in pieces."""
+    if not (overflow := overflow_of(row.run)):
+        yield f"{json.dumps(describe_result(as_shown(call.caller, row)))}\n".encode()
+        return
+    fields = describe_result(as_shown(call.caller, row._replace(stdout=b"")))
+    fields["stdout"] = fields.pop("stdout")
+    decode = codecs.getincrementaldecoder("utf-8")("replace").decode
+    yield json.dumps(fields)[:-2].encode()
+    for start in range(0, len(row.stdout), kept.PIECE):
+        yield json.dumps(decode(row.stdout[start : start + kept.PIECE]))[1:-1].encode()
+    async for piece in call.service.desk.bundles.overflow(row.run.id, overflow, 0):
+        yield json.dumps(decode(last_try(row.run.ending, piece.data, piece.offset)))[1:-1].encode()
+    yield f"{json.dumps(decode(b'', True))[1:]}}}\n".encode()
 
 
 async def cancel_batch(call: Call) -> Any:
