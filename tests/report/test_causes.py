@@ -7,7 +7,7 @@ import pytest
 from lookahead.agent.causes import Causes, View
 from lookahead.core import misses
 from lookahead.core.identity import PROOF
-from lookahead.core.messages import Call
+from lookahead.core.messages import Call, Head, Part, Request
 from lookahead.core.settings import Settings
 from lookahead.report.explain import findings
 from lookahead.shadow.processes.protocol import UNNAMED, Findings
@@ -98,6 +98,53 @@ def test_no_mark_is_suggested_for_what_may_be_a_write(route, is_suggested):
     notes = {"misses": [[CALL.line, misses.STOPPED, 1, 2.0, *WEBHOOK]]}
     found = findings([span(), span(route, WEBHOOK[0], effect=True)], notes)
     assert [bool(finding.remedy) for finding in found] == [is_suggested] * 2
+
+
+def test_a_side_effect_that_waited_with_no_quota_is_not_said_to_have_been_refused():
+    waited = span("POST $HOOK", effect=True)._replace(waited=0.5)
+    found = {finding.kind: finding.what for finding in findings([waited], {}, Settings("run"))}
+    assert "server" not in found and "for early lookups to leave its server" in found["order"]
+
+
+def test_a_command_is_not_said_to_have_a_server():
+    [found] = findings([span("command git show *")._replace(fate="failed", quota=None)], {})
+    assert "server" not in found.what + found.remedy
+
+
+def test_a_line_with_several_tools_names_those_that_were_late():
+    spans = [span("POST models")._replace(fate="early"), span("GET */search")]
+    [found] = findings(spans, {"misses": [[CALL.line, misses.WRITE, 1, 2.0]]})
+    assert found.what.startswith("GET */search: ")
+
+
+@pytest.mark.parametrize("cause", [misses.STORED, misses.TIED])
+@pytest.mark.parametrize(("early", "is_advised"), [(0, True), (3, False)])
+def test_no_remedy_is_given_for_what_did_not_stop_a_lines_other_calls(cause, early, is_advised):
+    spans = [span(), *[span()._replace(fate="early")] * early]
+    [found] = findings(spans, {"misses": [[CALL.line, cause, 1, 2.0]], "lane_hits": 0})
+    assert bool(found.remedy) == is_advised
+
+
+def cause_of_quoting(exchanges):
+    """Play requests with their answers and seconds, and then one that quotes them and that lanes would not start."""
+    now, of_lanes = [0.0], {f"a.py:{len(exchanges)}": misses.STORED}
+    causes = Causes(lambda: View(now[0], absence=misses.BEHIND), lambda _, line, __: of_lanes.get(line))
+    quoting = b" ".join(answer for _, answer, _ in exchanges), b"", 2
+    for number, (body, answer, seconds) in enumerate([*exchanges, quoting]):
+        key, request = f"call{number}.0.0.0", Request("POST" if body else "GET", "http://host/", (), body)
+        causes.reached(key, CALL._replace(line=f"a.py:{number}"), None, False, request)
+        now[0] += seconds
+        causes.ended(key, 0.0, [Part(key, 0, b'{"text": "%s"}' % answer, True, Head(200, "OK", ()))])
+    return next(row[1] for row in causes.rows() if row[0] in of_lanes)
+
+
+def test_a_quick_command_does_not_hide_that_a_prompt_quotes_the_last_answer():
+    assert cause_of_quoting([(b"a prompt", b"the words of a model", 2), (b"", b"", 0.01)]) == misses.CHAIN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a model's answers are looked for in a request")
+def test_a_prompt_that_quotes_a_lookup_is_not_blamed_on_stored_answers():
+    assert cause_of_quoting([(b"a prompt", b"", 2), (b"", b"what a search has found", 2)]) == misses.CHAIN
 
 
 def test_local_work_is_told_to_be_pure_and_comes_first_if_it_cost_most():

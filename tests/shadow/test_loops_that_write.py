@@ -4,12 +4,14 @@ Where the side effect could change a model, the model's mark says that it reads 
 """
 
 import textwrap
+from types import SimpleNamespace
 
 import pytest
 from support.waves import TOOLS, Waves, _Handler, check_waves
 
 from lookahead.chaos import database
 from lookahead.core.errors import UsageError
+from lookahead.shadow.libraries import watching
 from lookahead.transport.routes import Routes
 
 HEAD = """
@@ -195,6 +197,32 @@ QUERIES = {
         0,
     ),
 }
+
+
+THROUGH_SQLALCHEMY = """
+import sqlalchemy
+with sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: db).connect() as connection:
+    for n in range(1, 4):
+        print(ask(connection.execute(sqlalchemy.text("select text from t where n = :n"), {"n": n}).scalar()))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy's own calls of psycopg are not followed")
+def test_a_query_through_sqlalchemy_is_peeked_at(scripts, monkeypatch):
+    monkeypatch.setattr("support.waves.PATIENCE", 3)
+    with database.serving("127.0.0.1") as login:
+        check_waves(scripts, f"LOGIN = {login!r}{POSTGRES}{THROUGH_SQLALCHEMY}", [3], options=["--prefetch=sql peek"])
+
+
+def test_a_query_through_sqlalchemy_is_named_as_the_obstacle_without_its_text(monkeypatch):
+    import psycopg
+    import sqlalchemy
+
+    monkeypatch.setattr(watching, "S", SimpleNamespace(leaks=(), stop=lambda *said: said))
+    monkeypatch.setattr(watching, "is_due_to_holes", lambda _: False)
+    failure = sqlalchemy.exc.OperationalError("select 'private'", (), psycopg.OperationalError("not permitted"))
+    [reason] = watching.excuse(SimpleNamespace(failure=failure, leaks=0))
+    assert "SQLAlchemy" in reason and "private" not in reason
 
 
 def test_postgresql_loops(scripts):

@@ -1,5 +1,6 @@
 """A request times out, is cancelled and is closed as under Python, and a replay gives up where the run did."""
 
+import json
 import textwrap
 
 import pytest
@@ -502,6 +503,20 @@ def test_an_endless_answer_to_a_post_is_left_once_its_script_has_died(run, serve
     is_left = server.awaits("hung-up/job")
     server.add("job/end")
     assert is_left
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a run whose helper is at work counts as running")
+def test_a_resume_counts_while_the_killed_scripts_side_effect_is_under_way(run, scripts, server):
+    source = """
+        if IS_FIRST:
+            threading.Thread(target=lambda: (post("await/hold/a"), crash())).start()
+        post("hold/a")
+    """
+    run(source, env={"FIRST": "1"})
+    scripts.cli("resume", "r")
+    server.add("release/a")
+    wait_until(lambda: json.loads(scripts.cli("show", "--json", "r").stdout)["state"] != "running")
+    assert json.loads(scripts.cli("show", "--json", "r").stdout)["state"] == "finished"
 
 
 def test_a_wait_for_a_slot_does_not_count_against_a_timer_of_the_scripts_own(resumed):

@@ -225,14 +225,17 @@ def _late_calls(
     hidden_by: defaultdict[misses.Stop, list[misses.Miss]] = defaultdict(list)
     for miss in recorded:
         there = by_line[miss.line]
+        early = sum(span.fate == "early" for span in there)
         if miss.seconds is not None and miss.seconds < _SLOW_SECONDS:
             continue
         if miss.cause == misses.STOPPED:
             hidden_by[miss.stop_line, miss.reason, miss.remedy].append(miss)
         elif miss.cause == misses.HELD:
             yield from _held_by_gateway(miss, there, spans, notes, settings)
-        elif miss.cause == misses.LIBRARY and sum(span.fate == "early" for span in there) > 2 * miss.calls:
+        elif miss.cause in (misses.LIBRARY, misses.TIED) and early > 2 * miss.calls:
             yield _as_recorded(miss, there)._replace(remedy="")  # Most of its calls were early all the same.
+        elif miss.cause in misses.ONLY_LANES and early and notes.get("lane_hits") == 0:  # So passes can, too.
+            yield _as_recorded(miss._replace(cause=misses.UNKNOWN), there)
         else:
             yield _as_recorded(miss, there)
     requests = {(span.line, span.tool) for span in spans if span.effect and _ROUTE.fullmatch(span.tool)}
@@ -257,8 +260,13 @@ def _as_recorded(miss: misses.Miss, there: Sequence[Span]) -> Finding:
     """`there` are the spans of its line."""
     seconds = miss.calls * max(map(blocked, there)) if miss.seconds is None else miss.seconds
     why, remedy = misses.EXPLAINED.get(miss.cause, (miss.cause, ""))
-    what = f"{there[0].tool}: {_waited(seconds, miss.calls)}; {why}"
+    what = f"{_tools_awaited(there)}: {_waited(seconds, miss.calls)}; {why}"
     return Finding(_KINDS.get(miss.cause, "absent"), miss.line, seconds, what, remedy)
+
+
+def _tools_awaited(there: Sequence[Span]) -> str:
+    """A cause is recorded for a line, and a framework may call several tools from one."""
+    return " or ".join(dict.fromkeys(span.tool for span in there if span.fate == "needed")) or there[0].tool
 
 
 def _stop(stop: misses.Stop, seconds: float, cost: str) -> Finding:
@@ -414,12 +422,12 @@ def _waste(spans: Sequence[Span], whole: bool) -> Iterator[Finding]:
         what = f"{group[0].tool}: its runner was lost or cut off during {plural(len(group), 'call')}"
         yield Finding("lost", group[0].line, sum(map(length, group)), what)
     for group in _grouped(span for span in spans if span.fate == "failed" and span.error != RUNNER_LOST):
-        what = (
-            f"{group[0].tool}: the server refused or dropped {plural(len(group), 'early call')}, unseen by the script"
-        )
+        calls, is_command = plural(len(group), "early call"), group[0].tool.startswith("command ")
+        fate = f"{calls} gave no result that could be kept" if is_command else f"the server refused or dropped {calls}"
+        what = f"{group[0].tool}: {fate}, unseen by the script"
         errors = {span.error for span in group} - {""}
         what += f" ({', '.join(sorted(errors))})" * bool(errors)
-        if errors and errors <= _OWN_FAULTS:
+        if is_command or (errors and errors <= _OWN_FAULTS):
             remedy = ""
         elif quota := group[0].quota:
             remedy = f"If the server has a limit, run with that as --quota {quota}=N."
@@ -490,6 +498,8 @@ def _limit(quota: str | None, spans: Sequence[Span], settings: Settings | None) 
     """Name the limit of a quota that these calls waited for, or all of them if none waited, and say how to raise it."""
     name, waits = quota or "NAME", [span for span in spans if span.quota == quota and span.waited >= _SLOW_SECONDS]
     if settings and base_of(name) not in map(base_of, [*settings.quotas, *settings.rates]):
+        if waits and all(span.effect for span in waits):
+            return _Limit("order", "early lookups to leave its server, or for a pause after a refusal to end", "")
         return _Limit("server", "room at its server, where no quota is set: lookahead slows down after a refusal", "")
     is_rate = 2 * sum(span.rate_wait for span in waits) > sum(span.waited for span in waits)
     given = zip(settings.rates.get(name, ()) if settings else (), RATES, strict=False)
