@@ -53,6 +53,10 @@ Causes come from the servers' logs, and from single runs of edited copies, which
 
 For `support_agent` and `lead_enrichment`, `explain` also reported a webhook that waited because "lookahead slows down after a refusal". The server refused nothing.
 
+Most of these were mended afterwards. That webhook had waited for early lookups to leave its server. A line's late tools are all named, a command has no server, and the mark that misses SQLAlchemy is named once.
+Stored answers and memos are not blamed where the line's other calls started early. The "sleep" of `lead_enrichment` was the wait for its database. A prompt that quotes a search's result is still not seen as a chain, and
+`explain` knows no cause for 5 s of `support_agent`.
+
 ## A killed runner
 
 Each script was submitted once more at each commit. Its runner's process group got SIGKILL at a random moment among its calls, and was started again a second later.
