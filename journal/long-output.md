@@ -22,7 +22,8 @@ Output that nobody has seen need not be compared. So what follows the first 64 M
 If the attempt is lost, that is output that died in the pipe, and replay prints it again. It is stored as further pieces after the kept files, and the run's ending has a note of them.
 No stored format or message changes. A gateway gives those pieces to whoever follows the run, one at a time. A thread compresses and writes, and the script waits if that falls 4 MiB behind.
 
-The price is that a live reader sees nothing more until the run finishes, and that a run which is cancelled or parked shows only the first 64 MiB until it is resumed. A line on standard error says so.
+The price is that a live reader sees nothing more until the run finishes, and that a run which is cancelled, parked or past a limit shows only the first 64 MiB until it goes on. A line on standard error says so.
+At first a run that passed its time limit showed the rest too. A model that had not written this made one print random bytes from C code there: under a higher limit it gave other bytes, and exited with 0.
 A limit of 8 GiB remains, as for kept files, since a script that prints for ever would otherwise fill its runner's disk.
 
 ## Measured

@@ -63,6 +63,14 @@ async def test_a_resume_prints_again_what_its_runner_had_held(small, saved):
     assert {zlib.decompress(piece.data) for piece in small.messages[FilePiece] if piece.number == 1} == {b"x"}
 
 
+async def test_a_run_that_can_go_on_shows_nothing_that_its_replay_would_not_compare(small):
+    source = COUNTS.format(4000) + "\nimport time; held = b'x' * (300 << 20); time.sleep(600)"
+    attempt = small.start(source, memory_limit=200 << 20)
+    end = await attempt.end()
+    assert end.code == 137 and OVERFLOW not in end.notes and not small.messages[FilePiece]
+    assert f"{4_000_000 - MIB:,} bytes of standard output are left out" in attempt.text(2)
+
+
 async def test_output_that_just_fits_has_no_overflow(small):
     attempt = small.start("print('x' * ((1 << 20) - 1))")
     assert len(await attempt.output()) == MIB and OVERFLOW not in (await attempt.end()).notes and not attempt.text(2)
