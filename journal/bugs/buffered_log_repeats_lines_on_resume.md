@@ -6,3 +6,17 @@
 - **Fix:** The run notes where the lines of its stop begin, and a resume cuts them off. It parks if others have appended since. See [logs are appends](../logs-are-appends.md).
 - **Test:** `tests/reproductions/local/buffered_log_repeats_lines_on_resume.py` and `tests/script/test_last_moments.py`.
 - **Cost:** A resume removes the traceback that the failed attempt had logged.
+
+## After a second stop
+
+The reproduction later failed in 7 of 60 runs with paused processes, which looked like a race. It was none. The records of a good and a bad run
+differed only in an inode: the first stop had made the log, the resume had taken it back, and in the bad run the new log got the same inode.
+The first stop's note then seemed to be about the new file, and the two stops' lines were joined in the order of a set.
+
+Generated scripts with two or three stops showed two more causes, which need no chance. Four of 80 repeated lines before, and none of 240 does now.
+
+| Cause | Rule |
+|---|---|
+| A note outlived the lines that it was about | It counts only for a handle that was opened before it. |
+| The stops' lines were one text, so one stop's traceback hid the next one's buffered lines | Each stop's lines are kept apart, in the file's order. |
+| A resume marked the log while its buffer still held a stop's lines, so the next resume looked only past them | A log gets no mark until it gains a new line, as is always so beside threads. |

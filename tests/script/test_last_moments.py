@@ -88,6 +88,50 @@ except BaseException as error:
     assert [line for line in lines if not line.startswith(" ")] == ["begun", *stops, "on"]
 
 
+BUFFERED = """
+from agent_tools import ask
+log.addHandler(MemoryHandler({capacity}, target=FileHandler("log", delay={is_late})))
+try:
+    for item in "abcde":
+        item == os.environ.get("AT") and stop()
+        ask(item), say(item), say("done " + item)
+except BaseException:
+    {last_words}
+    raise
+"""
+ALL_BUFFERED = [line for item in "abcde" for line in (item, "done " + item)]
+
+
+def stop_at(attempts, item, by):
+    assert attempts.run(env={"BY": by, "AT": item}).code == CODES[by]
+
+
+def test_a_stops_lines_that_were_taken_back_are_not_looked_for_under_the_same_inode(attempts):
+    """The first stop opens the log. If it had made it too, the disk might give its inode to the next one."""
+    attempts.write(HEAD + BUFFERED.format(capacity=3, is_late=True, last_words="pass"))
+    (attempts.cwd / "log").touch()
+    stop_at(attempts, "b", "error")
+    stop_at(attempts, "c", "error")
+    assert lines_after_resume(attempts) == ALL_BUFFERED
+
+
+@pytest.mark.parametrize("last_words", ["pass", "log.error('STOPPED')"])
+@pytest.mark.parametrize(
+    ("capacity", "stops"),
+    [
+        pytest.param(3, {"b": "error", "c": "error"}, id="each stop has other lines"),
+        pytest.param(7, {"b": "SIGINT", "c": "SIGINT", "d": "error"}, id="they are held through a resume"),
+        pytest.param(7, {"b": "error", "d": "SIGKILL"}, id="and through a kill"),
+    ],
+)
+@pytest.mark.parametrize("start", ["", "beside_a_thread()"])
+def test_a_buffered_log_gets_each_line_once_after_several_stops(attempts, start, capacity, stops, last_words):
+    attempts.write(HEAD + start + BUFFERED.format(capacity=capacity, is_late=False, last_words=last_words))
+    for item, by in stops.items():
+        stop_at(attempts, item, by)
+    assert [line for line in lines_after_resume(attempts) if line != "STOPPED"] == ALL_BUFFERED
+
+
 @pytest.mark.xfail(strict=True, reason="A rotation during the stop is taken back, and the first new line may match.")
 @pytest.mark.parametrize(
     ("handler", "next_line"),

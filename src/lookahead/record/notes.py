@@ -64,7 +64,7 @@ QUIET = _kind(42, "handle number")  # Nothing is appended through it past the la
 WAKES = _kind(43, "number")  # It may be ahead of its `QUIET`.
 APPENDED = _kind(50, "handle total")  # The most bytes that the script can have appended through it so far.
 # A log has been closed, which had gained `own` bytes past `start` from a script that may have been stopping.
-LAST_LINES = _kind(51, "inode size time start own")
+LAST_LINES = _kind(51, "inode size time start own", number=None)  # Handles that are opened later have higher ones.
 
 # How an attempt ends.
 # The script has killed itself. `source` is None if that had to follow, and else the line of the kill. It is a file and

@@ -6,6 +6,7 @@ They stay in the log. The run notes where they begin, so that a resume does not 
 from __future__ import annotations
 
 import sys
+from collections import Counter
 
 from lookahead.process.threads import get_ident
 from lookahead.record import notes
@@ -26,7 +27,7 @@ class LastLines:
     def __init__(self, recorder: Recorder) -> None:
         self._recorder = recorder
         self._earlier = list(recorder.earlier.of(notes.LAST_LINES))
-        self.texts: dict[str, bytes] = {}  # By path, until replay has added a new line there.
+        self.texts: dict[str, list[bytes]] = {}  # By path: each stop's, until replay has added a new line there.
         # Where they begin, how many bytes the script has added since, and how many steps it had made by then.
         self._tails: dict[int, tuple[int, int, int]] = {}
 
@@ -49,11 +50,26 @@ class LastLines:
             self._tails[found.st_ino] = start, others + own, tail[2]
 
     def has_written(self, handle: Handle, data: bytes) -> bool:
-        """Tell whether the stop wrote what the script now adds to the real log, since a buffer had held it back."""
-        text = self.texts.pop(handle.path, b"")
-        if is_there := bool(data) and text.startswith(data):
-            self.texts[handle.path] = text[len(data) :]
-        return is_there
+        """Tell whether a stop wrote what the script now adds to the real log, since a buffer had held it back."""
+        texts = self.texts.pop(handle.path, [])
+        at = next((at for at, text in enumerate(texts) if data and text.startswith(data)), None)
+        if at is not None:
+            self.texts[handle.path] = [texts[at][len(data) :], *texts[at + 1 :]]
+        return at is not None
+
+    def are_awaited(self, handle: Handle) -> bool:
+        """Whether a buffer may still hold a stop's lines. Past a mark, the next resume would not look for them."""
+        return handle.is_log and any(self.texts.get(handle.path, ()))
+
+    def keep_unmatched(self, path: str, texts: list[bytes], there: bytes) -> None:
+        """Replay has matched all but `there`. What is left of each stop's lines is their end."""
+        left, self.texts[path] = Counter(there.splitlines(True)), []
+        for text in reversed(texts):
+            lines, start = text.splitlines(True), len(text)
+            while lines and left[line := lines.pop()]:
+                left[line] -= 1
+                start -= len(line)
+            self.texts[path].insert(0, text[start:])
 
     def forget(self, handle: Handle) -> None:
         """The script has gone on."""
@@ -62,13 +78,20 @@ class LastLines:
     def note(self, handle: Handle, stamp: tuple[int, ...]) -> None:
         """The script has closed this file, or has ended."""
         if handle.is_log and handle.appends and not self._recorder.home.is_fresh:
-            self._recorder.add(notes.LAST_LINES, *stamp, *self._tails.get(stamp[0], (0, 0, 0))[:2])
+            start, own, _ = self._tails.get(stamp[0], (0, 0, 0))
+            self._recorder.add(notes.LAST_LINES, *stamp, start, own, self._recorder.number())
 
     def find(self, handle: Handle) -> None:
-        """Read those that a log has past the point at which replay is about to go on with it."""
-        ends = (note for note in self._earlier if note.inode == handle.inode and note.own and handle.size < note.size)
-        spans = {(max(note.start, handle.size), note.size) for note in ends}
-        self.texts[handle.path] = b"".join(data for span in spans for data in raw.read_file(handle.path, *span))
+        """Read those that a log has past the point at which replay is about to go on with it.
+
+        Any that were noted before it was opened lie before that point, or have gone, though the inode may be the same.
+        """
+        ends: dict[int, int] = {}  # By start. Each handler of a file notes it.
+        for note in self._earlier:
+            if note.inode == handle.inode and note.own and (note.number is None or note.number > handle.number):
+                ends[note.start] = note.size
+        spans = ((max(start, handle.size), end) for start, end in sorted(ends.items()) if handle.size < end)
+        self.texts[handle.path] = [b"".join(raw.read_file(handle.path, *span)) for span in spans]
 
 
 def _is_handling_error(thread: int) -> bool:
