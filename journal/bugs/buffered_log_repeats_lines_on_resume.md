@@ -19,4 +19,8 @@ Generated scripts with two or three stops showed two more causes, which need no 
 |---|---|
 | A note outlived the lines that it was about | It counts only for a handle that was opened before it. |
 | The stops' lines were one text, so one stop's traceback hid the next one's buffered lines | Each stop's lines are kept apart, in the file's order. |
-| A resume marked the log while its buffer still held a stop's lines, so the next resume looked only past them | A log gets no mark until it gains a new line, as is always so beside threads. |
+| A resume marked the log while its buffer still held a stop's lines, so the next resume looked only past them | While a handler holds records, such a log gets no mark until it gains a new line. |
+
+The last rule at first held back the marks of every log that ended in a stop's lines. A model that had not written it ran about 340 generated scripts,
+and found that a plain log then repeated more lines if it was moved after a second stop. It also found older repeats, which stay open: past a log's last mark,
+a line comes again if it has a process id, or if the log has been moved.

@@ -132,6 +132,38 @@ def test_a_buffered_log_gets_each_line_once_after_several_stops(attempts, start,
     assert [line for line in lines_after_resume(attempts) if line != "STOPPED"] == ALL_BUFFERED
 
 
+def test_a_log_that_is_moved_after_a_second_stop_gets_no_earlier_line_again(attempts):
+    source = """
+from agent_tools import ask
+try:
+    ask("a"), say("begun"), BY == "error" and stop(), ask("b"), stop(), say("on")
+except AssertionError:
+    log.exception("failed")
+    raise
+"""
+    stopped(attempts, LOGS["a handler"] + source, "error")
+    stop_at(attempts, "", "SIGKILL")
+    (attempts.cwd / "log").rename(attempts.cwd / "log.1")
+    assert lines_after_resume(attempts) == ["on"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Past its last mark, a log is matched by its text.")
+@pytest.mark.parametrize(
+    ("source", "is_moved"),
+    [
+        pytest.param("say(f'begun {os.getpid()}')", False, id="a process id"),
+        pytest.param("beside_a_thread(), say(f'begun {os.getpid()}'), tool(note)(1)", False, id="and a thread"),
+        pytest.param("say('begun')", True, id="a move"),
+    ],
+)
+def test_a_log_gets_its_last_lines_once(attempts, source, is_moved):
+    stopped(attempts, f"{LOGS['a handler']}, {source}, stop(), tool(note)(2)", "SIGKILL")
+    if is_moved:
+        (attempts.cwd / "log").rename(attempts.cwd / "log.1")
+    attempts.finish()
+    assert sum(path.read_text().count("begun") for path in attempts.cwd.glob("log*")) == 1
+
+
 @pytest.mark.xfail(strict=True, reason="A rotation during the stop is taken back, and the first new line may match.")
 @pytest.mark.parametrize(
     ("handler", "next_line"),

@@ -16,6 +16,7 @@ from lookahead.script.files.cleanups import INTERRUPTED
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import os
+    from typing import Any
 
     from lookahead.script.files.handle import Handle
     from lookahead.script.files.recorder import Recorder
@@ -59,7 +60,7 @@ class LastLines:
 
     def are_awaited(self, handle: Handle) -> bool:
         """Whether a buffer may still hold a stop's lines. Past a mark, the next resume would not look for them."""
-        return handle.is_log and any(self.texts.get(handle.path, ()))
+        return handle.is_log and any(self.texts.get(handle.path, ())) and _are_records_held()
 
     def keep_unmatched(self, path: str, texts: list[bytes], there: bytes) -> None:
         """Replay has matched all but `there`. What is left of each stop's lines is their end."""
@@ -92,6 +93,12 @@ class LastLines:
                 ends[note.start] = note.size
         spans = ((max(start, handle.size), end) for start, end in sorted(ends.items()) if handle.size < end)
         self.texts[handle.path] = [b"".join(raw.read_file(handle.path, *span)) for span in spans]
+
+
+def _are_records_held() -> bool:
+    kind: Any = getattr(sys.modules.get("logging.handlers"), "BufferingHandler", ())
+    handlers = [reference() for reference in getattr(sys.modules.get("logging"), "_handlerList", [])[:]]
+    return any(isinstance(one, kind) and getattr(one, "buffer", None) for one in handlers)
 
 
 def _is_handling_error(thread: int) -> bool:
