@@ -94,6 +94,15 @@ def test_a_lookup_sees_which_files_exist_and_what_sqlite_has_committed(provider,
     assert outcome.stdout.split() == list("123456"), outcome.stderr
 
 
+def has_next_come(seen, number):
+    """Whether the lookup after this one has come early. Each in `seen` is a number, and the count of changes by then.
+
+    An older copy may have been dropped, unless this lookup is itself the last to arrive of the same round.
+    """
+    own, following = ([changes for one, changes in [*seen] if one == wanted] for wanted in (number, number + 1))
+    return len(following) >= len(own) or any(changes >= number for changes in following)
+
+
 def sizes_seen(provider, path, write):
     """Run a loop whose file has n + 1 bytes at lookup n. One that comes in its turn waits until the next has come."""
     if not readers.notes_reads(str(path.parent)):
@@ -105,7 +114,7 @@ def sizes_seen(provider, path, write):
         seen.append((number, size))
         time.sleep(0.02)  # So each change gets a time of its own.
         if size == number + 1 and 4 <= number < 15:
-            wait_until(lambda: (number + 1, number) in seen or (number + 1, size) in seen)
+            wait_until(lambda: has_next_come(seen, number))
         return {"text": size}
 
     provider.answer = answer
@@ -134,20 +143,20 @@ def test_lookups_overlap_past_commits_until_the_server_reads_them(provider, tmp_
     """One that comes in its turn waits until the next has come, for as long as the database is unread."""
     if not readers.notes_reads(str(tmp_path)):
         pytest.skip("this disk keeps no times of access")
-    path, seen = tmp_path / "db", set()
+    path, seen = tmp_path / "db", []
 
     def commits():  # A row fills a page, so the size tells this without a read.
         return path.stat().st_size // 4096 - 2
 
     def answer(request):
         number, before = number_of(request), commits()
-        seen.add((number, before))
+        seen.append((number, before))
         time.sleep(0.02)  # So each change gets a time of its own.
         if number >= reads_from:
             with closing(sqlite3.connect(path, timeout=60)) as database:
                 return {"text": database.execute("select count(*) from t").fetchone()[0]}
         if before == number + 1 and 4 <= number < 15 and reads_from == 16:
-            wait_until(lambda: (number + 1, number) in seen or (number + 1, before) in seen)
+            wait_until(lambda: has_next_come(seen, number))
         return {"text": before}
 
     provider.answer = answer
