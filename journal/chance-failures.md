@@ -164,3 +164,11 @@ Two were the product's, and both were older than the change that was being teste
 A test expected both of a team's runs to go back to the queue at once, from a runner with four places. That happens only while they leave too few places.
 If one came to wait a moment before the other, it went, and the second then rightly stayed for two minutes, which was also the test's timeout. A sleep in one script failed the test at the same line.
 The first failure's log was not kept, so this is a cause, and not proved to be that one. The runner now has three places, and the test passes with that sleep. A test on the virtual clock has both orders with four.
+
+## Two builds on one machine
+
+| Test | Cause | Change |
+|---|---|---|
+| A buffered log had a line twice, in 7 of 60 runs with paused processes | [The product's](bugs/buffered_log_repeats_lines_on_resume.md#after-a-second-stop), and no race: the disk had given a new file the inode of an old one. | The product is fixed. |
+| A server waited for an early lookup for good | The test's. An early lookup that arrives last of its round, with the script waiting for it, looked like one in its turn. So the server waited for the next, which had come long before. The failure's log was not kept, and 72 runs with paused processes did not show it. With one lookup delayed, 5 of 6 hung. | It also goes on once the next has been asked as often as this one: 0 of 6. The test of commits had the same wait. |
+| A construct with a connection for each statement guessed a row twice, in 2 of 210 runs with paused processes | The script's exit removed its temporary folder under a pass that lagged. A trace showed one refused `connect`, so that pass lost an update and found the row undone. Such a guess is allowed. A first guess, that a late pass reads later rows, failed no test with delays put there. | Eight constructs leave their folder to the test: 0 of 150. |

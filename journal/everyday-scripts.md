@@ -65,3 +65,5 @@ promised. After `settle --not-done` its output and files were Python's. No side 
 
 A kill costs the early answers that the script had not yet reached: they are asked again, for 0% to 119% extra model time, and the stored ones are deleted.
 In each of its two resumes, `support_agent` sent one search seven or more times. The known issues said that a lookup is sent up to three times.
+Three was never a bound. A lookup's key names the last write before it, so each side effect that the shadow did not foresee drops the early copies, and the next pass sends new ones.
+A resume adds a round. Local runs of that script sent a search up to 4 times with no kill, and 5, 6 and 5 times with one. Only the limit on waste bounds this. It stays open, with a test.

@@ -2,9 +2,12 @@
 
 import subprocess
 import sys
+import time
+from collections import Counter
 
 import pytest
 from support.scripts import LOOKAHEAD
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.xfail(raises=AssertionError)
 
@@ -62,6 +65,46 @@ def test_a_lookup_behind_a_command_is_sent_once(world):
     world.awaits = lambda: world.sent("/page")
     world.run("ask('first')\ntool(writes='workspace')(os.system)('true')\nlook('/page')")
     assert len(world.sent("/page")) == 1
+
+
+def test_no_lookup_behind_side_effects_and_a_resume_is_sent_more_than_three_times(world):
+    world.answer = lambda request: time.sleep(0.2)
+    source = """
+        text = ask("first")
+        for number in range(1, 17):
+            try:
+                json.loads(text := ask(text))
+            except ValueError:
+                http("/page", "act")
+            number == 9 and os.environ.get("CRASH") and os.kill(os.getpid(), 9)
+            look("/page", number)
+    """
+    world.run(source, crashes=True, options=["--run-id", "r"])
+    assert max(Counter(request.body for request in world.sent("/page") if request.body != "act").values()) <= 3
+
+
+LATE_PASSES = """
+class Director(Director):
+    def _step(self):
+        return super()._step() if len(self._path) > 2 else 0.02
+"""
+
+
+def test_a_late_pass_does_not_send_a_lookup_that_the_script_has_made(world):
+    """The pass does not know where the tool's request went, so it has another key for the lookup."""
+    world.scripts.changes |= {"agent.director": LATE_PASSES}
+    world.answer = lambda request: request.body == "held" and wait_until(is_last_asked)
+
+    def is_last_asked():
+        return any(request.body == "last" for request in world.log)
+
+    source = """
+        from lookahead.core import marks
+        marks.runtime.alone.end()  # The first call waits for the snapshot.
+        ask("first"), tool(writes="notes")(http)("/page", "act"), look("/page", "look"), ask("held")
+    """
+    world.run(source, held=False)
+    assert [request.body for request in world.sent("/page")] == ["act", "look"]
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 12), reason="the hash of None is a constant")
