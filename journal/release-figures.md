@@ -206,3 +206,79 @@ CPU grows in line with the number of calls. On 3 cores of a busy machine, two pa
 |---|---|---|---|
 | 400 | 8.8 ms | 3.5 ms | 2.9x to 3.3x |
 | 4,000 | 6.5 ms | 2.1 ms | 2.9x to 5.0x |
+
+## The figures that the manual gave at `9e71088f`
+
+Each names the commit or release at which it was measured. Bold figures missed their aims.
+
+### Single scripts
+
+These are geometric means of the speedup under `lookahead run`, with CPython 3.11 and no history from earlier runs.
+
+| Scripts | Speedup | Aim | At | Method |
+|---|---|---|---|---|
+| Unedited: ten everyday scripts by a model that had not read the source | **2.79x, or 79% of their best.** On a cluster, **2.68x.** The worst gets 1.49x. | 90% | `8e4b16bd` | [One run each](everyday-scripts.md) of `benchmarks/everyday/run.py`, on full cores, with marks given as options |
+| Unmarked: 15 public programs, unedited | **3.30x** | 4x | `935febd`, before 0.4.0 | [One run each](kept-back-programs.md), with `--prefetch models` and calls of 1 s |
+| Unmarked: ten scripts by a model that had not read the source | **4.24x** | No loss from the 5.2x of 0.3.0 | The same | The same. One posts webhooks to its model's server, which drops its guesses. |
+| Unmarked: the load generator's six | 4.6x to 7.6x, by script. Under a cancellable quota, the four that use the Responses API get **0.9x to 1.1x**. | | 0.6.0 | One run of `lookahead bench --unmarked 1 --not-cancellable --rate 900 --seconds 40 --seed 3 --scale 0.2 --runners 1 --gateways 1 --quota 200 --baseline estimate --profile light`, on three cores |
+| Marked: our twelve workloads | **5.25x, 4.95x, 5.21x** | 5.7x | `9d082184` | `benchmarks/speedup.py --no-twins --jobs 3`, on five cores, at a quarter of real latency. Extra model time was 5% to 6%. |
+| The twelve rewritten for asyncio, without lookahead | 4.64x, 4.93x, 4.63x | | `ed75a81`, before 0.4.0 | An outside harness, where lookahead got 5.29x, 5.49x and 5.45x. `benchmarks/speedup.py --paired` makes the same comparison. |
+
+Of 14 unedited scripts from a search for lost overlap, 5 came within 80% of their best possible speed in 0.6.0, and **the others reached 60% to 79%** (medians of three runs on nine busy cores).
+Most have a best near 1.2 s, beside which the runtime's start counts. [The journal](families-of-misses.md#what-was-left) has each one.
+
+For 0.2.0, all processes together took **1.79 and 1.89 times** plain Python's CPU, for an aim of 1.4 (`benchmarks/speedup.py --paired --no-twins`).
+
+#### Frameworks
+
+`benchmarks/frameworks/run.py --jobs 15` runs 44 loops of 12 inputs, with calls of 1 s. At `64033c2`, before 0.4.0, 40 came within 80% of the best possible speed on an idle machine
+(medians of three runs), and 29 on a busy one. The misses were Anthropic's tool runner (18%), a reused AutoGen team (24%), an MCP tool (34%) and LangGraph's parallel nodes (77%).
+
+The loops cover the SDKs of OpenAI, Anthropic, Google and AWS, and LangChain, LangGraph, the OpenAI Agents SDK, pydantic-ai, LlamaIndex, DSPy, instructor, litellm, smolagents,
+AutoGen, Haystack, CrewAI, Agno, Strands, Microsoft Agent Framework, Semantic Kernel and Google ADK.
+
+### Many calls in flight
+
+`benchmarks/wide.py` makes three rounds of calls of 1 s. These are single runs of 0.6.0 on three busy cores. A call costs the script's process 3 to 5 ms more than under Python,
+so it makes about 250 a second at most. A replay takes 10 to 24 ms a call (`--resume`).
+
+| In flight | Python | lookahead |
+|---|---|---|
+| 100, by aiohttp | 3.6 s | **4.3 s** |
+| 600 | 4.1 s | **9.4 s** |
+| 2,000 | 6.1 s | **55 s** |
+| 300, by OpenAI's async SDK | 6.6 s | **9.3 s** |
+| 300, by a thread pool | 4.5 s | **8.9 s** |
+
+### Where there is nothing to gain
+
+`benchmarks/overhead.py CASE` compares a script with plain Python. These are medians of three or more pairs on a shared host, for 0.2.0, or `a4cc418` in the last two rows.
+The aims are 1.05x, 150 ms at the start and 1 ms a call. A loop is within 5% once its other work takes twenty times the added time.
+
+| What | `CASE` | Added time, or time over Python's |
+|---|---|---|
+| Start-up | `start` | 59 ms |
+| A request in a chain | `call`, `call-10ms`, `call-60ms` | **2.0 to 3.4 ms** |
+| A chain of requests of 0.25 s | `chain`, `long-prompts`, `long-answers` | 1.02x to 1.04x |
+| A side effect that is a function, or a request | `function-effect`, `effect` | 0.32 ms, **5.3 ms** |
+| A tool that runs a command of 25 ms | `commands` | **1.27x** |
+| Computing, with a line of log for each row | `logged` | **1.07x** |
+| A chain on one core, or with a 2 GB heap | `one-core`, `big-heap` | 0.99x, 1.05x |
+| CPU-bound code on one core, in two pairs | `cpu-bound-one-core` | 1.02x, **1.36x** |
+| 20 scripts on 2 cores that compute, or that sleep | `crowded`, `crowded-naps` | 1.01x, **1.11x** |
+| Reading a clock; system randomness | `clock`, `now`; `urandom`, `uuid4` | **0.8 to 1.1 µs; 3.0 to 3.2 µs** |
+| A `stat`, or a SQLite query | `stat`, `query` | **10 µs, 15 µs** |
+| Opening a file to read, append to or create it | `read`, `write`, `create` | **30 µs, 154 µs, 253 µs** |
+
+A small database or Redis call takes 0.13 to 0.76 ms more (`benchmarks/drivers.py`, at `86becf5`). On a cluster, a side effect also waits twice for the store.
+
+### Commands
+
+These too are from before 0.4.0.
+
+| Script in `benchmarks/` | Result | Cores |
+|---|---|---|
+| `runner_costs.py` | A script on the openai SDK makes its first call 0.07 s after its submit. | 4, idle |
+| `commands.py` | With 20,000 runs, a command takes 0.1 to 0.4 s, or up to 1.6 s for 10,000 rows or 64 MiB of logs. | 2, shared |
+| `batches.py` | For 100,000 rows, a submit takes 5 to 8 s, and `results` 5 to 6 s. | 3, shared |
+| `search.py` | With a million runs, a search takes 10 to 85 ms, or 0.35 s if 100,000 old runs match. | 32, busy |
