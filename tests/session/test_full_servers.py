@@ -12,6 +12,7 @@ import pytest
 from support.providers import Provider, check_invariants
 
 from lookahead.core.messages import Arrived, Call, Failure, Guess, Head, Kept, Need, Park, Part, Plan, Request
+from lookahead.quota.congestion import Phase
 
 from .test_refusals import play
 
@@ -322,6 +323,117 @@ def test_a_rare_failure_among_other_runs_guesses_reaches_the_script(failure):
     answers = iter([*[OK] * 9, failure])
     site = Uneven(prose, others=60, order=lambda _: next(answers))
     assert play(scenario, site) == getattr(failure, "status", failure)
+
+
+def test_a_false_alarm_holds_up_no_other_run():
+    """Not even beside a guess that was hung up on, which keeps a repeated answer in doubt."""
+
+    class Slow(Site):
+        def seconds(self, key):
+            return 6 if int(key.partition(".")[0]) >= 100 else 0.7
+
+    def page(item):
+        return PAGES["no results"][item % 3 == 1](item)
+
+    async def read(reader):
+        reader.guess(range(6))
+        return [await reader.read(item) for item in range(6)]
+
+    async def scenario(fleet):
+        reader, other, buyer, took = Crawl(fleet, "reader"), Crawl(fleet, "other"), Crawl(fleet, "buyer"), []
+        other.guess([100, 101])
+        await asyncio.sleep(0.6)
+        other.session.receive(Plan((), {}, ("100.0l.0.0",)))
+        await asyncio.sleep(0.6)
+        reading = asyncio.create_task(read(reader))
+        while not reading.done():
+            began = time.monotonic()
+            assert await buyer.order(len(took)) == 200
+            took.append(time.monotonic() - began)
+            await asyncio.sleep(0.2)
+        return reading.result(), max(took), phases(fleet)
+
+    got, longest_order, ends = play(scenario, site := Slow(page, order=lambda _: OK), gateways=2)
+    assert got == list(map(page, range(6))) and site.log.count("1.0l.0.0") > 2
+    assert longest_order < 0.05 and ends == {Phase.CALM}
+
+
+def phases(fleet):
+    return {hub.host("site").gate.quota.congestion.phase for hub in fleet.hubs}
+
+
+def read_beside_another_gateways_guesses(pages, is_first=False):
+    """They fill the server for 3 s. Return whether a lookup gets its true answer, and the gateways' phases."""
+
+    class Patient(Uneven):
+        async def send(self, *call, **_):
+            async def work():  # It goes on after a hang-up.
+                return [part async for part in Uneven.send(self, *call)]
+
+            for part in await asyncio.shield(work()):
+                yield part
+
+    async def scenario(fleet):
+        run, other = Crawl(fleet), Crawl(fleet, "other")
+        if not is_first:
+            await run.read(0)
+        other.guess(range(100, 104))
+        await asyncio.sleep(0.6)
+        return await run.read(1) == pages[0](1), phases(fleet)
+
+    return play(scenario, Patient(*pages, slots=4, others=3), gateways=2)
+
+
+def test_a_page_that_tells_of_load_waits_out_the_lookups_of_all_gateways():
+    assert read_beside_another_gateways_guesses(PAGES["one page"]) == (True, {Phase.CALM})
+
+
+@pytest.mark.xfail(strict=True, reason="it goes again beside the guesses of other gateways")
+def test_a_page_with_no_word_of_load_is_noticed_beside_another_gateways_guesses():
+    assert read_beside_another_gateways_guesses(PAGES["no word of load"])[0]
+
+
+def test_one_odd_answer_holds_no_guess_of_another_gateway():
+    async def scenario(fleet):
+        run, other = Crawl(fleet), Crawl(fleet, "other")
+        await run.read(0)
+        other.guess([100])
+        await asyncio.sleep(0.6)
+        reading = asyncio.create_task(run.read(1))
+        await asyncio.sleep(4.5)
+        other.guess([101])
+        await asyncio.sleep(0.1)
+        assert site.log[-3:] == ["1.0l.0.0", "1.0l.0.0", "101.0l.0.0"] and not reading.done()
+        await reading
+
+    play(scenario, site := Uneven(lambda n: PAGES["no results"][n == 1](n), others=4), gateways=2)
+
+
+@pytest.mark.xfail(strict=True, reason="the first answer that a process gets has nothing to be compared with")
+def test_a_first_answer_is_no_busy_page_that_another_runs_guesses_cause():
+    assert read_beside_another_gateways_guesses(PAGES["no word of load"], is_first=True)[0]
+
+
+@pytest.mark.parametrize("ending", ["answered", "run ended"])
+def test_a_word_of_load_holds_other_gateways_guesses_only_while_it_is_in_doubt(ending):
+    async def scenario(fleet):
+        run, other = Crawl(fleet), Crawl(fleet, "other")
+        other.guess([100])
+        await asyncio.sleep(0.6)
+        reading = asyncio.create_task(run.read(0))
+        await asyncio.sleep(1)
+        other.guess([101])
+        await asyncio.sleep(1)
+        assert site.log == ["100.0l.0.0", "0.0l.0.0"]
+        if ending == "answered":
+            await reading
+        else:
+            reading.cancel()
+            run.session.detach()
+        await asyncio.sleep(0.2)
+        assert site.log[-1] == "101.0l.0.0"
+
+    play(scenario, site := Uneven(lambda n: "The room is busy" if n == 0 else prose(n), others=4), gateways=2)
 
 
 def test_a_lookups_early_copy_counts_as_a_hit_once_the_script_makes_it_after_a_write():

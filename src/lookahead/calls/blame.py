@@ -133,7 +133,7 @@ class Blame:
             answered_meanwhile=host.answered_since(stamp) if stamp else 0,
             has_ghosts=host.has_ghosts(),
             has_quota_guesses=len(host.gates) > 1,
-            lookups=sum(guess.is_lookup for guess in host.guesses()),
+            lookups=host.lookups_in_the_way(),
         )
 
     def _explains_refusal(self, asked: Consult, is_fresh: bool) -> bool:

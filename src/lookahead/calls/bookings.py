@@ -195,6 +195,7 @@ class PauseHost(NamedTuple):
 
     host: str
     change: int
+    is_everywhere: bool = False  # At the other gateways too.
 
 
 @record
@@ -296,7 +297,7 @@ class Scene(NamedTuple):
     answered_meanwhile: int = 0
     has_ghosts: bool = False
     has_quota_guesses: bool = False
-    lookups: int = 0  # Guesses in flight that ask no model.
+    lookups: int = 0  # Guesses in flight that ask no model. While its host is paused, other gateways' count too.
     ends_streams_well: bool = False
 
 

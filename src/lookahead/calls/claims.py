@@ -86,7 +86,7 @@ class Claims:
         self.is_muted = self.is_closed = False
         self._claims: dict[int, Claim] = {}
         self._charges: dict[int, Charge] = {}  # Of the guesses that have ended, and that the script may yet reach.
-        self._pauses: Counter[str] = Counter()  # By host.
+        self._pauses: Counter[tuple[str, bool]] = Counter()  # By host, and whether at every gateway.
         self._muted: list[asyncio.Future[None]] = []
         self._seat_waits: dict[str, tuple[float, bool]] = {}  # By quota, until a call's span has counted it.
         self._seating: dict[str, asyncio.Task[None]] = {}
@@ -199,8 +199,8 @@ class Claims:
         for claim in list(self._claims.values()):
             if not claim.is_granted:
                 claim.end(End(claim.number, unused=True))
-        for host, count in (+self._pauses).items():
-            self.providers.host(host).pause(-count)
+        for (host, is_everywhere), count in (+self._pauses).items():
+            self.providers.host(host).pause(-count, is_everywhere)
         self._charges.clear()
         self.providers.dismiss(self)
 
@@ -333,9 +333,9 @@ class Claims:
 
     def _on_pause(self, word: bookings.PauseHost) -> None:
         if not self.is_closed:
-            change = max(word.change, -self._pauses[word.host])
-            self._pauses[word.host] += change
-            self.providers.host(word.host).pause(change)
+            change = max(word.change, -self._pauses[word.host, word.is_everywhere])
+            self._pauses[word.host, word.is_everywhere] += change
+            self.providers.host(word.host).pause(change, word.is_everywhere)
 
     async def _await_room(self, word: bookings.AwaitRoom) -> bool:
         return await self.providers.host(word.host).wait_until_empty(_within(word.patience, LONGEST_PAUSE))

@@ -3,19 +3,23 @@
 A host takes any number of guesses until a call times out beside them. Then they are limited, and a needed call that may
 have timed out because of them is sent again once they are out of its way. A host that is seen to queue gets fewer
 guesses than it works on at once. Refusals are the business of the congestion controller in the host's gate.
+
+A pause may hold at every gateway. Each one's `Signal` names its own such pause, and those that it is clear for.
 """
 
 from __future__ import annotations
 
 import asyncio
 import math
+import secrets
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from lookahead.calls.gate import Gate, Holder
 from lookahead.calls.queueing import Answer, Queueing
 from lookahead.core.waiting import wait_for
+from lookahead.quota.congestion import Signal
 from lookahead.quota.limit import Limit
 
 _MEMORY = 60.0  # Seconds for which strain, and a call that was hung up on, are remembered.
@@ -41,7 +45,7 @@ class Host:
         self.users = 0
         self.ends_streams_well = False  # Some run has had a model's whole stream from it.
         self._guesses: dict[Holder, bool] = {}  # Those in flight, and whether each has outlasted its timeout.
-        self._answered = self._guesses_ended = self._pauses = 0
+        self._answered = self._guesses_ended = self._pauses = self._wide_pauses = 0
         self._ghosts = 0  # Guesses that were hung up on, which the server may still be working through.
         self._haunted_at = self._strained_at = -math.inf
         self._limit = math.inf
@@ -49,6 +53,9 @@ class Host:
         self._queue_room = math.inf  # Guesses that leave a place for a needed call.
         self._queued_at = -math.inf
         self._progress = asyncio.Event()
+        self._clearing, self._has_had_lookups = "", False
+        self._others: Mapping[str, Signal] = {}
+        self._heeded: tuple[str, ...] = ()  # The pauses of other gateways.
 
     def is_strained(self) -> bool:
         return self._limit < math.inf
@@ -65,6 +72,7 @@ class Host:
         stamp = Stamp(self._now(), self._answered, self._guesses_ended, len(self._guesses), self._ghosts)
         if guess:
             self._guesses[call] = False
+            self._has_had_lookups |= call.is_lookup
         return stamp
 
     def overdue(self, guess: Holder) -> None:
@@ -78,6 +86,8 @@ class Host:
         if hung_up:
             self._ghosts, self._haunted_at = self._ghosts + 1, self._now()
         self._progress.set()
+        if self._heeded and not self._lookups():
+            self._spread_news()
 
     def answered(self, stamp: Stamp, timeout: float | None) -> None:
         now = self._now()
@@ -105,8 +115,29 @@ class Host:
     def answered_since(self, stamp: Stamp) -> int:
         return self._answered - stamp.answered
 
-    def guesses(self) -> list[Holder]:
-        return list(self._guesses)
+    def _lookups(self) -> int:
+        return sum(guess.is_lookup for guess in self._guesses)
+
+    def lookups_in_the_way(self) -> int:
+        """Count the early lookups in flight here, and one for each gateway that is not clear for this one's pause."""
+        others = (it.clear_for for it in self._others.values() if self._clearing and it.clear_for is not None)
+        return self._lookups() + sum(self._clearing not in names for names in others)
+
+    def add_to(self, signal: Signal) -> Signal:
+        clear_for = self._heeded if self._heeded and not self._lookups() else ()
+        return signal._replace(clearing=self._clearing, clear_for=clear_for if self._has_had_lookups else None)
+
+    def hear(self, others: Mapping[str, Signal]) -> None:
+        self._others, before = others, self._heeded
+        self._heeded = tuple(sorted(it.clearing for it in others.values() if it.clearing))
+        if self._heeded != before:
+            self._resize(self._limit)
+        if self._has_had_lookups and not set(self._heeded) <= set(before):
+            self._spread_news()
+
+    def _spread_news(self) -> None:
+        if self.gate.on_news:
+            self.gate.on_news()
 
     def cut(self, fits: int) -> None:
         """Limit its guesses, since a call has timed out or got a busy page beside more."""
@@ -125,11 +156,15 @@ class Host:
         """Take half of them to be gone, now that they have been blamed for a timeout."""
         self._ghosts //= 2
 
-    def pause(self, change: int) -> None:
+    def pause(self, change: int, is_everywhere: bool = False) -> None:
         """Launch no guess while the sum of the changes is above 0."""
         self._pauses += change
+        self._wide_pauses += change * is_everywhere
         self.users += change
         self._resize(self._limit)
+        if bool(self._clearing) != (self._wide_pauses > 0):
+            self._clearing = "" if self._clearing else secrets.token_hex(4)
+            self._spread_news()
 
     async def wait_until_empty(self, patience: float) -> bool:
         """Wait for all guesses to end. False if the server has stopped answering them.
@@ -150,4 +185,4 @@ class Host:
     def _resize(self, limit: float) -> None:
         self._limit = limit
         most = min(limit, self._queue_room)
-        self.gate.resize(Limit(guesses=None if most == math.inf else int(most)), self._pauses > 0)
+        self.gate.resize(Limit(guesses=None if most == math.inf else int(most)), self._pauses > 0 or bool(self._heeded))

@@ -132,11 +132,14 @@ class Providers(Chores):
         for name, gate in self._providers():
             signal = gate.quota.congestion.signal(gate.now(), gate.quota.has_guesses_waiting())
             signal = signal._replace(overdrawn=gate.quota.may_be_overdrawn(gate.now()))
-            if signal.alarms or signal.guessed or signal.exposed or signal.overdrawn:
+            signal = host.add_to(signal) if (host := self._host_named(name)) else signal
+            if signal.alarms or signal.guessed or signal.exposed or signal.overdrawn or signal.clearing:
                 found[name] = signal
-        return dict(
-            heapq.nlargest(_MOST_SIGNALS, found.items(), key=lambda item: (item[1].pause, item[0] in self.gates))
-        )
+
+        def urgency(name: str) -> tuple[float, bool, bool]:
+            return found[name].pause, name in self.gates, bool(found[name].clearing or found[name].clear_for)
+
+        return {name: found[name] for name in heapq.nlargest(_MOST_SIGNALS, found, key=urgency)}
 
     def hear(self, me: str, others: Mapping[str, Mapping[str, Signal]]) -> None:
         """The latest `signals` of each other gateway. The guesses of one that is gone count as this one's."""
@@ -163,6 +166,9 @@ class Providers(Chores):
         yield from self.gates.items()
         yield from ((f"//{name}", host.gate) for name, host in self._hosts.items())
 
+    def _host_named(self, name: str) -> Host | None:
+        return self._hosts.get(name[2:]) if name.startswith("//") else None
+
     def _connect(self, name: str, gate: Gate) -> None:
         gate.quota.congestion.is_shared = self.on_news is not None
         gate.on_news = lambda: self.on_news() if self.on_news and self._others else None
@@ -171,6 +177,8 @@ class Providers(Chores):
     def _pass_on(self, name: str, gate: Gate) -> None:
         theirs = {other: signals[name] for other, signals in self._others.items() if name in signals}
         gate.quota.congestion.hear(self._me, theirs, gate.now())
+        if host := self._host_named(name):
+            host.hear(theirs)
         if gate.quota.is_short() or (theirs and gate.quota.has_guesses_out()):
             gate.stir()
         elif theirs:

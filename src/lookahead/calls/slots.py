@@ -139,7 +139,7 @@ class Slots:
         self._link = holdings.link(line.leg.link) if line.leg else None  # Of its latest leg.
         self._scenes: dict[str, Scene] = {}  # The latest word on each gate.
         self._answers: dict[str, float] = {}  # The seconds of the run's own latest answer at each.
-        self._pauses: Counter[str] = Counter()  # By host.
+        self._pauses: Counter[tuple[str, bool]] = Counter()  # By host, and whether at every gateway.
         self._bills: dict[int, tuple[Ask, End]] = {}  # Each is given to the next gateway too, until it is `Billed`.
         self._unfunded_since: float | None = None
         self._dismissed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -220,10 +220,10 @@ class Slots:
         if not self._dismissed.done():
             self._dismissed.set_result(None)
 
-    def pause_host(self, host: str, change: int) -> None:
+    def pause_host(self, host: str, change: int, is_everywhere: bool = False) -> None:
         """Stop all guesses at a host while the sum of the changes is above 0."""
-        self._pauses[host] += change
-        self.line.tell(bookings.PauseHost(host, change))
+        self._pauses[host, is_everywhere] += change
+        self.line.tell(bookings.PauseHost(host, change, is_everywhere))
 
     # From the line.
 
@@ -270,8 +270,8 @@ class Slots:
         leg = self.line.leg
         assert leg
         self._link = self._holdings.link(leg.link)
-        for host, count in (+self._pauses).items():
-            leg.tell(bookings.PauseHost(host, count))
+        for (host, is_everywhere), count in (+self._pauses).items():
+            leg.tell(bookings.PauseHost(host, count, is_everywhere))
         for ask, end in self._bills.values():
             leg.tell(ask)
             leg.tell(end)

@@ -73,7 +73,7 @@ class Vetting:
         self._doubted: Answer | None = None  # The one for which it now goes alone.
         self._likeness = Likeness()
         self._paused: Flight | None = None  # The try after which it has stopped its host's guesses.
-        self._is_alone = self._goes_again = False
+        self._is_alone = self._goes_again = self._is_everywhere = False
         self._guesses = 0
         self._pause = self._waited = 0.0
 
@@ -160,13 +160,13 @@ class Vetting:
         if self._doubted:
             self._pause = 2 * self._pause or _FIRST_PAUSE
             self._waited += self._pause
-        if self._doubted and flight.facts.is_shared:  # Only this stops the guesses of other gateways.
-            flight.make_way(self._pause, at_any_cost=True)
         answer = self._take_back(flight)
+        # A pause at every gateway costs the whole fleet its early lookups, so it takes more than one odd answer.
+        is_everywhere = bool(self._doubted) or self._likeness.tells_of_load(answer)
         self._doubted = self._doubted or answer
-        if not self._paused:
-            self._paused = flight
-            flight.session.slots.pause_host(flight.host, 1)
+        flight.session.slots.pause_host(flight.host, 1, is_everywhere)
+        self.end()
+        self._paused, self._is_everywhere = flight, is_everywhere
         return flight.session.hub.watch(asyncio.create_task(self._await_room(flight)))
 
     async def _await_room(self, flight: Flight) -> None:
@@ -179,7 +179,7 @@ class Vetting:
         self._is_alone = not flight.facts.lookups
 
     def end(self) -> None:
-        """The call has an answer, or is given up."""
+        """End its pause, as when the call has an answer or is given up."""
         if self._paused:
-            self._paused.session.slots.pause_host(self._paused.host, -1)
+            self._paused.session.slots.pause_host(self._paused.host, -1, self._is_everywhere)
             self._paused = None

@@ -79,6 +79,8 @@ class Signal(NamedTuple):
     surplus: tuple[int, ...] = (0,)  # The keys under which it has guesses in flight, or `Surplus`. 0 stands for any.
     haunted: bool = False  # As in `Summary`.
     overdrawn: bool = False  # Its calls may have used more tokens than were set aside for them.
+    clearing: str = ""  # Of a host: the name of a pause in its guesses, for a lookup that has to go alone.
+    clear_for: tuple[str, ...] | None = None  # If it has had early lookups: the pauses for which they have ended.
 
 
 _UNKNOWN = Scope()
