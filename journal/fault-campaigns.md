@@ -149,3 +149,65 @@ the script had acted. None came from a doubt. Each run finished once it was sett
   runner's remark on standard error as wrong. No later campaign met the case, by chance.
 
 The default mix alone would have missed all three: it parked no stream in 434 runs.
+
+# The campaigns of 0.6.0
+
+All nodes shared six cores with other campaigns, on a machine with a load average of 60 to 240. The *separate load* is that of
+[independent-check.md](independent-check.md#method). Its harness was changed in three ways: it starts each gateway's relay on that gateway's machine, where the same faults hit it,
+it reads the relays' logs, and it makes new tokens after a restore. The first four runs with seed 7743 had no relay nodes.
+
+## The 77 waits behind guesses
+
+[An earlier run](independent-check.md#an-open-count-of-waits-behind-guesses), with seed 7743 and a cancellable quota, counted 77 needed calls that waited over 0.1 s behind guesses, where the release had one.
+Its record was not kept. The seed was run again, three times with a line logged at each place that sets the flag. No run came near 77, so the causes below are those of the new runs.
+
+| Code | Seconds of faults | Counted | A lookup in doubt | A side effect that was held | A model call that was held | A run's start | For a slot | Model calls sent early |
+|---|---|---|---|---|---|---|---|---|
+| The release | 200 | 0 | | | | | | 56% |
+| `9e71088f` | 150 | 20 | 3 | 6 | 11 together, not traced | | | 47% |
+| `b507c92a`, traced | 150 | 12 | 4 | 3 | 0 | 5 | 0 | 51% |
+| The same | 200 | 16 | 5 | 5 | 1 | 5 | 0 | 34% |
+| With the first fix below, traced | 200 | 7 | 4 | 0 | 0 | 3 | 0 | 61% |
+| With the third | 200 | 8 | 5 | 1 | 2 together, not traced | | | 63% |
+
+- **A run's start** waited up to 0.25 s for its seat, during or after a fault. That is charged to its first call, which then found a slot at once. The release does the same.
+- **A lookup in doubt** goes again alone, as [busy-pages.md](busy-pages.md) describes. This load's key-value store gives answers that look odd.
+- **The held calls were a fault.** If an answer came again the same while any guess at that host had just been hung up on, it stayed in doubt. To stop the other gateways' guesses, the lookup then made way as after a 429.
+  That held other runs' side effects for up to 2.8 s, and cut back every guess at the host, those of the model's quota too. In the worse run only 4% to 13% of the model calls went early for 100 s.
+
+The first guess, that these were side effects which keep clear of their own run's lookups, explains few of them.
+
+## Busy pages on several gateways
+
+No test of busy pages had two gateways, and the search for a fix showed that they get through. Both matrices ran on a virtual clock, with the seven pages and four servers of `tests/session/test_full_servers.py`, which here work on after a hang-up.
+In A, three loops run on three gateways, each on its own runner. In B, which a model that had not written the fix made, a loop that breaks early runs beside a plain reader. On one gateway with one process, neither has a wrong answer.
+
+| Rule | Wrong runs of 336 in A | In B | Cost |
+|---|---|---|---|
+| Make way as after a 429, from the second round | 98 | 170 | The fault above |
+| 1. The same, but only for a page that tells of load | Unchanged | **181** | Dropped, since it trades right answers for speed |
+| 2. Pause the host's early lookups at every gateway from the second round, or at once for a page that tells of load. **Chosen.** | 77 | 170 | No pause in 393 runs of `lookahead bench` |
+| 3. That pause at every doubt | 60 | 72 | 4 pauses in those 393 runs. At 44 runs a second, a fleet would nearly always be paused. A false alarm took about 25% longer on a real cluster. |
+| 4. Also trust no first answer that came among other gateways' guesses | 36 | | Untried under load. A busy cluster might never have an answer to compare with. |
+| 5. Also ask for such an answer again | 0 | | A pause of the fleet for each runner process and tool |
+
+A pause is named in the gateway's signal. Each other gateway says when its own early lookups there have ended, and the lookup waits for that, up to 30 s. With rule 3, one waited 13 s for a frozen gateway.
+
+So a page with no word of load can still reach a script if other runs' guesses cause it. On a real cluster, one that came after the usual time did so in 6 of 6 trials, and an instant one in none of 6.
+Under a limit on the rate, such pages got through to 72 of 72 runs of three at once, with every rule. The release had no check at all.
+What stands in the way is that each runner process learns a tool's answers by itself. If the cluster shared that knowledge, rule 5 would cost one pause for each tool.
+
+## The upgrade from 0.5.0
+
+A cluster of `9f26cc19` had three zones, TLS, an archive, a SeaweedFS bucket with sealed runs, and two teams, whose scripts needed a stored key. It was upgraded by the steps of [deploy.md](../docs/deploy.md#upgrading), with `pip install` into the runners' and gateways' own environment.
+Signals stood in for systemd. Each of 87 runs was then checked against plain Python and the server's log.
+
+| To | The runners were | Unfinished at the stop | Result |
+|---|---|---|---|
+| `b507c92a` | Stopped with SIGTERM, which took 41 s, since their 20 scripts had nowhere to move and finished | Queued, parked and cancelled runs, and two batches | All right. The harness overlooked one parked run, which stayed parked. |
+| `7d4686c0` | Killed 2 s after SIGTERM | The same, and the running scripts | All right. One more run parked, in a command, and finished once it was settled. |
+
+Settling, resuming and retrying the earlier release's runs worked, as did `add-relays`. Weights, budgets and keys were kept, and an old client was told to upgrade.
+After each upgrade all replicas were wiped twice, and the backup that 0.5.0 had taken was restored, once with the archive and once alone. No finished run had changed, and parked ones went on once they were settled.
+
+One blemish stays: in a team's parked run, a stored key's value was shown as `$$LOOKAHEAD_IGNORE_VARIABLES`, and not by the key's name. The earlier release wrote those reasons.
