@@ -1,6 +1,6 @@
 # Fault campaigns of version 0.1.0
 
-These were the published results of that version. [docs/benchmarks.md](../docs/benchmarks.md#the-promises-under-faults) has today's.
+These were the published results of that version. [docs/benchmarks.md](../docs/benchmarks.md#the-promises-under-faults) has today's. [The campaigns of 0.6.0](#the-campaigns-of-060) are at the end.
 
 Each is from one run. All but those on separate machines are from one machine, 32 AMD EPYC cores shared with other work,
 with PostgreSQL 15.
@@ -154,12 +154,50 @@ The default mix alone would have missed all three: it parked no stream in 434 ru
 
 All nodes shared six cores with other campaigns, on a machine with a load average of 60 to 240. The *separate load* is that of
 [independent-check.md](independent-check.md#method). Its harness was changed in three ways: it starts each gateway's relay on that gateway's machine, where the same faults hit it,
-it reads the relays' logs, and it makes new tokens after a restore. The first four runs with seed 7743 had no relay nodes.
+it reads the relays' logs, and it makes new tokens after a restore. Of the runs with seed 7743, only the last had relay nodes.
+
+## The seeds
+
+The separate load ran for 200 s of faults: seed 9101 with `--restore`, 9102 with `--cancellable`, and 9103 with `--roles runner,gateway`.
+`lookahead chaos` had `--steps 14 --hold 2 20`: seed 9112 with `--no-cancellable --doubles 0.6`, and 9113 with faults of runners and gateways only.
+Only 9113 gives both versions the same faults, since 0.6.0 has more kinds, and the load skips a fault whose node is busy. The crowding differed too, so the counts of runs do not measure speed.
+
+| Seed | Code | Faults | Runs | Parks | By cause | Waits behind guesses; the longest | Loss, repeat or wrong output |
+|---|---|---|---|---|---|---|---|
+| Load 9101 | `9f26cc19` | 18 | 277 | 8 | 5 requests, a command, a transaction, a shared file | 8; 0.26 s | **A consumed lookup arrived again,** over a throttled link |
+| | `97f7222e` | 16 | 220 | 3 | A request, a stream, an idempotent command | 18; 2.0 s | **A line twice, after a wrong settlement** |
+| Load 9102 | `9f26cc19` | 20 | 322 | 4 | 4 requests | 6; 0.25 s | None |
+| | `97f7222e` | 18 | 243 | 4 | 2 requests, a transaction, a retry at a settled request | 13; 0.39 s | None |
+| Load 9103 | `9f26cc19` | 28 | 258 | 6 | 2 requests, 2 transactions, a command, a stream | 81; 4.8 s | None |
+| | `97f7222e` | 29 | 223 | 3 | 3 requests | 17; 1.0 s | None |
+| Chaos 9111 | `9f26cc19` | 15 | 296 | 0 | | | None |
+| | `97f7222e` | 15 | 299 | 0 | | | None |
+| Chaos 9112 | `9f26cc19` | 20 | 227 | 0 | | | None |
+| | `97f7222e` | 20 | 331 | 1 | A request | | **A consumed model call arrived again** |
+| Chaos 9113 | `9f26cc19` | 21 | 217 | 2 | 2 requests | | None |
+| | `97f7222e` | 21 | 295 | 0 | | | None |
+
+In all, `97f7222e` parked 11 times in 1,611 runs, and the release 20 times in 1,597. No result was lost, no quota was passed, and every run finished. The aim of no repeat was missed, and so was that of no wait behind guesses under a cancellable quota.
+
+- **The model call that arrived again** came 2.5 s after another try's answer had been consumed, and nobody used its answer. Its runner had just been cut off for 26 s. It found its relay silent with one call, and sent that again 3.4 s before the late copy arrived.
+  Most likely the kernel went on sending what the old connection held, since closing that does not reset it. This was not reproduced, and is not mended.
+- **The line twice.** A runner was cut off between saving the folder after an idempotent command and saving that command's outcome. The run parked, saying that the folder had been saved for another command, though there was none.
+  The harness asks only the server, so it settled the command as not done, and the command ran again as told. The park is needless, and its reason misleads.
+  A script that kills itself just after `Checkpoints.after_command` gives the same park in both versions. There `settle --done` gives the right file.
+- **Lesser findings at `97f7222e`.** A read of a sealed run failed just after the bucket was killed, and a backup failed when a store node was. Six chains were over 5% slower, as in the release, and in both a gateway logged one traceback for a client that had left.
+
+Three more runs, before the last changes, found no loss, repeat or wrong output:
+
+| Seed | Faults | Runs | Parks |
+|---|---|---|---|
+| Chaos 9121, with faults of relays, with rule 1 below | 14 | 204 | 4 requests |
+| Load 9122, likewise with rule 1 | 13 | 225 | A request, a shared file |
+| Load 9123 at `b4af3547`, on runners and gateways | 23 | 248 | 2 requests, 2 commands, a shared file |
 
 ## The 77 waits behind guesses
 
 [An earlier run](independent-check.md#an-open-count-of-waits-behind-guesses), with seed 7743 and a cancellable quota, counted 77 needed calls that waited over 0.1 s behind guesses, where the release had one.
-Its record was not kept. The seed was run again, three times with a line logged at each place that sets the flag. No run came near 77, so the causes below are those of the new runs.
+Its record was not at hand. The seed was run again, three times with a line logged at each place that sets the flag. No run came near 77, so the causes below are those of the new runs.
 
 | Code | Seconds of faults | Counted | A lookup in doubt | A side effect that was held | A model call that was held | A run's start | For a slot | Model calls sent early |
 |---|---|---|---|---|---|---|---|---|
@@ -167,15 +205,16 @@ Its record was not kept. The seed was run again, three times with a line logged 
 | `9e71088f` | 150 | 20 | 3 | 6 | 11 together, not traced | | | 47% |
 | `b507c92a`, traced | 150 | 12 | 4 | 3 | 0 | 5 | 0 | 51% |
 | The same | 200 | 16 | 5 | 5 | 1 | 5 | 0 | 34% |
-| With the first fix below, traced | 200 | 7 | 4 | 0 | 0 | 3 | 0 | 61% |
-| With the third | 200 | 8 | 5 | 1 | 2 together, not traced | | | 63% |
+| With rule 1 below, traced | 200 | 7 | 4 | 0 | 0 | 3 | 0 | 61% |
+| With rule 3 | 200 | 8 | 5 | 1 | 2 together, not traced | | | 63% |
 
 - **A run's start** waited up to 0.25 s for its seat, during or after a fault. That is charged to its first call, which then found a slot at once. The release does the same.
 - **A lookup in doubt** goes again alone, as [busy-pages.md](busy-pages.md) describes. This load's key-value store gives answers that look odd.
 - **The held calls were a fault.** If an answer came again the same while any guess at that host had just been hung up on, it stayed in doubt. To stop the other gateways' guesses, the lookup then made way as after a 429.
   That held other runs' side effects for up to 2.8 s, and cut back every guess at the host, those of the model's quota too. In the worse run only 4% to 13% of the model calls went early for 100 s.
 
-The first guess, that these were side effects which keep clear of their own run's lookups, explains few of them.
+The first guess, that these were side effects which keep clear of their own run's lookups, explains few of them. The rule that was chosen did not run with this seed.
+The checker's other findings in these runs were chains over 5% slower, one team's usage 3% too high at `9e71088f`, and one request that left a throttled link 1.3 s after its run's cancel.
 
 ## Busy pages on several gateways
 
@@ -206,8 +245,12 @@ Signals stood in for systemd. Each of 87 runs was then checked against plain Pyt
 |---|---|---|---|
 | `b507c92a` | Stopped with SIGTERM, which took 41 s, since their 20 scripts had nowhere to move and finished | Queued, parked and cancelled runs, and two batches | All right. The harness overlooked one parked run, which stayed parked. |
 | `7d4686c0` | Killed 2 s after SIGTERM | The same, and the running scripts | All right. One more run parked, in a command, and finished once it was settled. |
+| `97f7222e` | Killed likewise | The same, but most scripts had finished on the crowded cores | All right. A time limit of the tester's cut the restores short. |
+| `97f7222e` | Killed likewise, with longer scripts | The same, and the running scripts | All right. One more run parked, in a transaction, and finished once it was settled. |
 
 Settling, resuming and retrying the earlier release's runs worked, as did `add-relays`. Weights, budgets and keys were kept, and an old client was told to upgrade.
-After each upgrade all replicas were wiped twice, and the backup that 0.5.0 had taken was restored, once with the archive and once alone. No finished run had changed, and parked ones went on once they were settled.
+After each of the other three, all replicas were wiped twice, and the backup that 0.5.0 had taken was restored, once with the archive and once alone. No finished run had changed, and the parked ones that were tried went on once they were settled, one only to park at its next side effect.
 
 One blemish stays: in a team's parked run, a stored key's value was shown as `$$LOOKAHEAD_IGNORE_VARIABLES`, and not by the key's name. The earlier release wrote those reasons.
+
+`scripts/demo` worked in a fresh clone of `97f7222e`, with no variables but pip's and the certificates': 22.6 s plain and 7.3 s with lookahead. An earlier try, at a load average of 200, gave 29.4 s and 15.4 s.
