@@ -67,3 +67,16 @@ Replay, at about 10 ms a call, beats asking again only up to about 100 calls of 
 An exchange that runs on the loop's own thread would save the thread and its handovers. It was not tried: the step engine tells ordered steps from others by their thread.
 
 Counted by a profile hook over all threads, a replay of 20 requests at once makes 89,000 calls and returns, where plain Python makes 31,000 to ask them.
+
+## Why replay was left as it is
+
+These are at `97f7222e`, on four cores of a busy machine. The script gathers calls of 1 s through aiohttp, and is killed after the last. Times are from the command's start.
+
+| Calls | At once | Python asks | Two replays | CPU of the script | CPU of the tracer |
+|---|---|---|---|---|---|
+| 1,000 | 100 | 10.3 s | 8.2 and 7.7 s | 4.8 and 4.5 s | 6.8 and 6.6 s |
+| 2,000 | 400 | 6.2 s | 18.2 and 15.3 s | 10.1 and 8.6 s | 14.4 and 12.9 s |
+
+So replay does 110 to 130 calls a second at either width. The tracer's CPU is mostly its polling. A replayed call makes about 55 system calls: 16 of `getpid`, most of them inside Python 3.11's asyncio,
+9 of `epoll_wait`, 9 for locks and 5 of `getrusage`. About ten could go without a change of meaning, which would not close the gap, so that was not built. Nor would a free tracer close it:
+the untraced live run of the second row took 6.4 s of the script's CPU, which is already more than Python takes to ask. Only an exchange with no thread of its own can, and that changes how steps are ordered.
