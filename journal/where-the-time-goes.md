@@ -299,7 +299,7 @@ A script took 0.37 s of gateways' CPU, 0.24 s of relays', 0.12 s of the three re
 | Moved or restarted | 31 | 52 | 65 |
 | The others | 4.3 | 7.0 | 9.7 |
 
-### What stands in the way now
+### What stood in the way then
 
 - **The quota.** At this mix 20,000 slots finish 170,000 to 185,000 scripts an hour, so a load of 160,000 has little room to catch up. The slots of lost calls stay held for over a minute, since nobody can see those calls end.
 - **A call's way back.** One that is not early takes 0.16 s longer than its server at the median, and 1.9 s at p99, where an idle cluster adds 0.02 s. A save is 0.05 to 0.08 s of that. The rest has not been split between runners, relays, simulators and tunnels. It costs a chain 27 s.
@@ -327,3 +327,108 @@ Then the primary's zone was cut off. The 64 restarted runs sent their first call
 **None waited for a slot,** so our guess was wrong, at least on a quota that was 80% full. The other runs' longest save was 0.1, 1.5 and 1.9 s.
 
 In 150 runs, each call that counted as waiting behind a guess was a side effect that [waited for its own run's lookups](busy-pages.md#side-effects). There were ten, of 0.2 to 1.0 s.
+
+## The final proof, at 97f7222e
+
+Each load ran once, on a cluster of its own, both at the same time. They took 470 core-hours. [The questions](proof-on-many-machines.md#the-final-proof) came first.
+The machines, simulators and quota were as in the loads above. A speedup is the sum of a run's server times and stated local work, over its wait.
+
+### Larkspur's load, on 68 machines
+
+40,000 scripts an hour with local work arrived for 660 s, on 300 runners, 24 gateways and 5,000 slots, of which needed calls filled 82%.
+The judge passed all 7,259 runs that ended. None parked or restarted. The 99 that were still running at 900 s had all arrived after 466 s.
+The table has **all** 1,691 runs that arrived from 150 s to 300 s.
+
+| Seconds | Median | 90% | 99% | Mean |
+|---|---|---|---|---|
+| In order | 393 | 464 | 569 | 398 |
+| **The limit** | 53 | 317 | 431 | 98 |
+| **Its wait** | **52** | **178** | **434** | **84** |
+| From submit to the first call | 0.1 | 0.3 | 1.3 | 0.2 |
+| Computing, or waiting for a core | 0.1 | 5.1 | 12 | 1.5 |
+| Calls on their way out | 0.4 | 3.0 | 9.6 | 1.2 |
+| At the server: calls that began once needed | 17 | 92 | 406 | 44 |
+| At the server: the rest of early calls | 25 | 50 | 121 | 29 |
+| At the server: side effects | 0.5 | 22 | 36 | 4.7 |
+| Results on their way back | 2.9 | 4.8 | 8.0 | 3.0 |
+| From the last result to the client | 0.2 | 0.2 | 0.3 | 0.2 |
+
+The median speedup is **7.8x, for a limit of 7.6x.** The limit is not strict: it keeps local work in order and guesses no read, and the runtime does both. The release got 5.5x, with other arrivals and on other machines.
+The worst 1% get **0.966x,** for an aim of 0.97x, and the worst run 0.94x. Extra model time is 8.7%.
+
+- **The last ones** are chains, which have more work in order. `react_chain` gets 0.98x at its median, and loses 9 s on its calls' way out and back. A call that is not early takes 0.087 s longer than its server, and 1.1 s at p99.
+- **Farthest from their limit** are `screening` (8.3x of 16.7x), `ticket_triage` (9.9x of 14.2x) and `tree_of_thought` (5.6x of 8.6x).
+- None of 86,178 sampled calls waited for a slot. 87 side effects waited for their own run's lookups.
+- In 8 of 54 readings, 100 or more guesses waited. Then **5.1% to 6.6% of the slots stood idle,** for an aim of 3%. We think that those are the slots kept for needed calls, which is why none of them waited.
+- By runner machine, the median wait over the limit was 1.05 in the middle, 1.27 at 90% and 1.84 at worst, from about five sampled runs on each.
+
+| Machines | Computing | Taken by their host | Idle, waiting for calls | Disk busy | Sent, each | CPU for a script |
+|---|---|---|---|---|---|---|
+| 45 of runners | 63% | 5% | 33% | 0% | 1.2 MB/s | 20 s, with its own work |
+| 12 of gateways and relays | 30% | 8% | 62% | 0% | 3.3 MB/s | 0.70 s and 0.45 s |
+| 3 of the store | 19% | 18% | 64% | 20% | 7.3 MB/s | 0.26 s |
+| 8 of simulators and generators | 36% | 14% | 50% | 0% | 5.1 MB/s | |
+
+### The target, on 93 machines
+
+160,000 scripts an hour with no local work arrived for 870 s, on 1,000 runners, 24 gateways and 20,000 slots, of which needed calls filled 81%.
+The judge passed all 44,516 runs that ended. 1,862 were still running at 1,200 s. 114 parked at a side effect that the lost zone cut off, and all went on by themselves within two minutes of its return. Those were not judged.
+
+| Seconds | What happened | Finished an hour, as clients saw it | Running; queued, near the end | Guesses waiting |
+|---|---|---|---|---|
+| 150 to 245 | Steady, with the long runs still filling in | 146,000 | 3,873; 0 | 11 |
+| 247 to 330 | The runners of 36 machines are killed with 2,100 scripts, and started 10 s later | 82,000 | 5,553; 121 | 32,265 |
+| 330 to 420 | | 163,000 | 5,555; 23 | 19,924 |
+| 421 to 500 | The primary's zone is cut off | 107,000 | 5,765; 804 | 20,527 |
+| 500 to 600 | On 16 gateways | **160,000** | 6,355; 301 | 26,785 |
+| 601 to 690 | The zone is back | 161,000 | 5,583; 1,116 | 39,062 |
+| 690 to 870 | Twice the rate | **188,000 to 191,000** | 4,607; 7,910 | 36,505 |
+| 870 to 1,020 | No arrivals | 173,000 | 5,628; 312 | 22,149 |
+
+The burst only queued: no gateway logged a warning in it or after it. The rate had recovered when the zone was lost, but the backlog of the killed scripts had not gone, so that load was not quite steady.
+The 5,303 timed runs that ended arrived from 120 s to 240 s, so the faults met many of them.
+
+| Seconds | Median | 90% | 99% | Mean |
+|---|---|---|---|---|
+| In order | 382 | 454 | 593 | 388 |
+| **The limit** | 43 | 339 | 439 | 104 |
+| **Its wait** | **69** | **308** | **510** | **123** |
+| From submit to the first call | 0.2 | 0.5 | 1.7 | 0.4 |
+| Computing, replaying, or waiting for a core | 0.2 | 23 | 58 | 5.3 |
+| Calls on their way out, with any that were made again | 1.5 | 18 | 58 | 6.4 |
+| At the server | | | | 101 |
+| Results on their way back | 6.2 | 21 | 46 | 9.5 |
+| From the last result to the client | 0.3 | 1.0 | 3.2 | 0.5 |
+
+That is 5.7x at the median for a limit of 9.0x, with 13% extra model time. The last ones are chains that met both faults, at 0.87x. 35 of 348,792 sampled calls waited for a slot behind a guess.
+While steady, machines computed for 66% of their time at runners, 53% at gateways, 56% at the primary and 75% at simulators, and their hosts took 5% to 16%. The store's disks were busy for 23%.
+A script took 0.37 s of gateways' CPU, 0.23 s of relays', 0.11 s of the three replicas' and 7.7 s of runners', with 117 transactions and 0.41 MB of log. A call that was not early took 0.18 s longer than its server, and 1.1 s at p99.
+
+| Seconds of the longest stall, among runs that were live at a fault and ended before the next | Median | 90% | 99% |
+|---|---|---|---|
+| No fault | 0.6 | 1.6 | 2.3 |
+| Runners killed: runs that moved or restarted | 24 | 49 | 65 |
+| The others | 1.4 | 2.7 | 5.0 |
+| The zone lost: runs that moved or restarted | 20 | 34 | 48 |
+| The others | 2.6 | 4.7 | 6.6 |
+
+Gateways now log each step of a restart.
+
+| Seconds: median, 90%, 99% | 2,114 restarts after the kill | 1,832 after the zone's loss |
+|---|---|---|
+| To notice and claim the run | 0.6, 1.5, 2.2 | 7.1, 12, 14 |
+| To read its record, and get a runner | 2.5, 3.0, 3.2 | 8.2, 12, 13 |
+| To start and replay | **16, 39, 54** | 4.7, 18, 28 |
+| To get a slot | 0.0, 0.1, 0.1 | 0.0, 0.0, 1.2 |
+
+Two things were not checked. Just as the zone returned, the gateways' gauges added up to 22,277 calls. We think that the returning ones still counted calls that had ended, but the simulators' logs were not joined to prove it.
+And `lookahead bench` stopped counting commits at the failover, since it kept asking the old primary.
+
+### What stands in the way, in the end
+
+- **At Larkspur's load, the scripts themselves.** 93% of a run's wait is spent at servers. More needs better guesses in three workloads.
+- **At the target, the quota.** 20,000 slots finish at most 190,000 an hour, so a fault's backlog takes minutes to clear, and runs get less lookahead meanwhile.
+- **A restart takes runners' CPU, and not slots.** All the killed scripts were placed within 6 s, on the 30 machines that were left and already two thirds busy. The killed runners were back after 10 s, with nothing to replay.
+  Placing a restart only where it can begin at once would use them. That is untried.
+- **A lost zone adds 15 s before any replay,** where an idle cluster takes 4 to 6 s. In that time 16 gateways and a primary that has just been promoted claim 2,900 runs and read their records. We have not seen which of the two is the limit.
+- **A call's added time** is [about half the network](#a-calls-added-time-and-a-restart-split-on-21-machines) at Larkspur's load. The rest of it at the target, on fuller machines, was not split.
