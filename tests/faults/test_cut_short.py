@@ -284,3 +284,31 @@ def test_the_output_of_a_settled_stream_has_only_its_second_answer(clustered, se
     clustered.finish(75)
     assert clustered.cli("settle", "--not-done", "--wait").code == 0
     assert clustered.cli("logs").stdout == clustered.cli("logs", "-f").stdout == "2.0\n2.1\n2.2\n"
+
+
+DIES_AFTER_SAVING = """
+import posix
+from lookahead.script.files.folder.checkpoints import Checkpoints
+
+def die_once_saved(checkpoints, number, save=Checkpoints.after_command):
+    save(checkpoints, number)
+    if not posix.access("{mark}", posix.F_OK):
+        checkpoints._recorder.save()
+        posix.mkdir("{mark}")
+        posix.kill(posix.getpid(), 9)
+
+Checkpoints.after_command = die_once_saved
+
+@tool(idempotent=True)
+def build():
+    os.system("echo line >> built")
+
+build()
+print(open("built").read(), end="")
+"""
+
+
+@pytest.mark.xfail(reason="the folder is saved before the command's outcome", raises=AssertionError, strict=True)
+def test_a_run_that_dies_as_an_idempotent_command_ends_goes_on(clustered, tmp_path):
+    clustered.start(DIES_AFTER_SAVING.format(mark=tmp_path / "died"))
+    assert clustered.finish() == "line\n"

@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import struct
 from contextlib import asynccontextmanager, suppress
 
@@ -130,3 +131,14 @@ async def test_a_gateway_of_an_earlier_release_is_named_as_older():
     async with await asyncio.start_server(earlier_release, "127.0.0.1", 0) as server:
         with pytest.raises(Refused, match=r"runs an older release .* upgrade that node"):
             await connect("127.0.0.1", server.sockets[0].getsockname()[1], SECRET)
+
+
+@pytest.mark.xfail(reason="the kernel goes on sending what a closed socket holds", raises=AssertionError, strict=True)
+async def test_an_aborted_channel_resets_its_connection():
+    """Otherwise a request that a runner has written to a silent relay may still arrive."""
+    async with echoing() as (port, _):
+        channel = await connect("127.0.0.1", port, SECRET)
+        with channel._transport.get_extra_info("socket").dup() as twin:
+            channel.abort()
+            await channel.closed
+            assert struct.unpack("ii", twin.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER, 8)) == (1, 0)
