@@ -1,9 +1,119 @@
 # Figures for the release
 
-What did the work since `87f758e` gain, and what did it cost? The twelve workloads are 7% to 13% faster, for about 5% less CPU.
-Start-up, short requests, clock readings and file reads got slower. [benchmarks.md](../docs/benchmarks.md) has the current figures.
+What did each release gain, and what did it cost? The newest comes first. [benchmarks.md](../docs/benchmarks.md) has the current figures.
+
+## 0.6.0 against 0.5.0
+
+Unmarked scripts doubled their speed, from 1.44x to 2.55x, 2.94x and 2.99x. The twelve marked workloads did not move, but waste a third less. Runners' CPU did not fall.
+
+A machine with 32 AMD EPYC cores and nothing else on it ran `9f26cc19` and the newer commit in turn, three times each. Loads ran side by side on separate cores.
+Its host had other tenants: in the third run at `97f7222e` the cores waited 143 s for it, against 0.3 s and 3 s in the others. That run is kept. Cells are seconds, run by run, or a median.
+
+### The ten everyday scripts, at `97f7222e`
+
+Each pair of scripts had four cores. 0.5.0 lacks most of their marks, so it had `models reads=` and the marks of routes, and the newer simulator. Every run equalled Python's.
+
+| Script | Python | Best | 0.5.0 | `run` | Cluster |
+|---|---|---|---|---|---|
+| `alert_investigator` | 23.1 | 7.7 | 23.2, 23.4, 23.2 | 8.5, 8.1, 9.6 | 8.7, 8.7, 8.7 |
+| `blog_graph` | 45.3 | 12.3 | 12.3, 12.3, 12.7 | 13.4, 12.5, 14.5 | 12.5, 12.6, 12.5 |
+| `kata_solver` | 35.3 | 10.5 | 21.8, 22.2, 21.8 | 10.5, 11.3, 11.6 | 11.3, 11.5, 13.4 |
+| `lead_enrichment` | 43.7 | 12.0 | 44.2, 44.2, 44.3 | 15.2, 15.4, 17.2 | 16.6, 16.7, 16.4 |
+| `release_notes` | 23.2 | 7.3 | 23.4, 23.5, 23.6 | 8.2, 7.9, 12.8 | 7.7, 8.6, 8.5 |
+| `research_brief` | 26.9 | 11.3 | 22.2, 22.4, 22.3 | 11.5, 11.6, 12.1 | 11.8, 12.1, 12.4 |
+| `sql_analyst` | 28.3 | 6.4 | 17.8, 18.2, 17.8 | 17.9, 18.1, 19.2 | 18.4, 18.7, 19.0 |
+| `support_agent` | 35.9 | 10.6 | 35.3, 35.4, 35.2 | 13.1, 13.5, 14.6 | 14.2, 14.4, 14.8 |
+| `ticket_triage` | 41.5 | 7.3 | 41.5, 41.7, 41.7 | 8.1, 8.0, 9.3 | 7.8, 7.7, 8.0 |
+| `translate_strings` | 38.2 | 6.6 | 10.3, 10.0, 10.3 | 9.5, 9.9, 12.4 | 9.2, 9.6, 9.5 |
+| Speedup | | 3.7x | 1.45, 1.44, 1.44 | 2.94, 2.99, 2.55 | 2.90, 2.89, 2.80 |
+| Share of the best | | | | 77%, 82%, 69% | 76%, 79%, 75% |
+
+At `b507c92a`, with no stall, they got 2.97x, 3.03x and 3.01x, or 78% to 80%, and 2.86x to 3.00x on a cluster. So quiet cores do not bring 90%.
+`sql_analyst` alone costs about eight points. [The causes](everyday-scripts.md#the-misses) are those that busy cores showed.
+There each script's runner was also killed, three times. 29 runs ended equal, and one of `release_notes` parked. We did not read why.
+
+### Twelve loops, at `97f7222e`
+
+These are from an outside harness, with calls of 1 s and three cores each. The chains have `command * rehearse`. 0.5.0 is from the runs in turn, whose bests we lost to a slip in the summary.
+So the newer commit ran three more times, which the table has. In turn, it took about as long in two runs, and up to 1.7 s more in the stalled one, or 3.2 s more for `pytest_chain`.
+
+| Loop | Python | Best | 0.5.0, hosted | Hosted | A declared gateway |
+|---|---|---|---|---|---|
+| `agents_sdk` | 18.0 | 3.8 | 18.8, 18.7, 19.2 | 4.2, 4.3, 4.4 | 4.2, 4.7, 4.5 |
+| `database` | 17.3 | 2.3 | 18.1, 18.0, 19.6 | 2.6, 2.8, 2.7 | 2.5, 2.7, 2.6 |
+| `git_commit` | 17.4 | 2.2 | 18.3, 18.0, 19.4 | 2.6, 2.7, 2.9 | 2.7, 2.7, 3.0 |
+| `pipe_to_command` | 17.3 | 2.0 | 17.7, 17.7, 18.5 | 2.4, 2.5, 2.7 | 2.4, 2.4, 2.4 |
+| `pydantic_agent` | 18.6 | 3.7 | 19.4, 19.3, 19.9 | 4.1, 4.4, 4.3 | 4.2, 4.0, 4.2 |
+| `remote_sandbox` | 17.6 | 2.5 | 18.6, 18.2, 19.6 | 2.8, 3.1, 3.2 | 2.7, 3.0, 3.1 |
+| `responses` | 17.2 | 3.2 | 17.8, 17.6, 18.8 | 3.4, 3.5, 3.7 | 3.4, 3.5, 3.7 |
+| `tests_in_temp_folder` | 17.4 | 2.5 | 18.2, 18.6, 19.2 | 2.8, 2.9, 3.3 | 2.8, 2.9, 3.0 |
+| `webhook` | 17.6 | 2.5 | 18.3, 18.6, 18.5 | 2.8, 2.9, 3.1 | 2.9, 3.1, 3.0 |
+| `repair_chain` | 20.4 | 4.5 | 21.3, 21.2, 22.7 | 5.0, 5.1, 5.2 |  |
+| `shell_chain` | 31.4 | 6.2 | 32.0, 32.5, 33.0 | 7.0, 7.2, 7.2 |  |
+| `pytest_chain` | 24.9 | 8.9 | 25.7, 26.1, 28.3 | 18.3, 19.0, 17.9 |  |
+
+By its median, each is within 80% of its best, but for `git_commit` at the gateway (79%) and `pytest_chain` (47%). Four of the nine loops' 54 runs were under 80%. `pytest_chain` wastes 9 calls for 19, and is no faster than without rehearsal.
+The twenty scripts that set the aim of 3.1x were kept back, and could not be timed.
+
+### The twelve workloads, at `97f7222e`
+
+`speedup.py --paired`, seed 0, all at once on twelve cores.
+
+| Script | Python | asyncio | 0.5.0 | 0.6.0 |
+|---|---|---|---|---|
+| `code_repair` | 105.9 | 42.0 | 46.5, 45.8, 45.6 | 46.5, 46.8, 47.2 |
+| `debate` | 84.8 | 40.7 | 39.4, 39.3, 39.4 | 39.5, 39.6, 39.4 |
+| `deep_research` | 122.2 | 16.8 | 28.5, 28.4, 28.5 | 28.9, 29.3, 29.0 |
+| `extract_heavy` | 108.7 | 11.3 | 11.1, 10.0, 10.1 | 9.9, 11.7, 12.5 |
+| `fact_check` | 101.5 | 16.5 | 14.8, 14.4, 14.4 | 14.5, 14.7, 14.5 |
+| `majority_vote` | 96.7 | 5.5 | 8.1, 7.7, 7.6 | 7.5, 7.8, 7.9 |
+| `map_reduce` | 94.9 | 19.1 | 18.0, 17.5, 17.5 | 17.5, 17.5, 17.9 |
+| `rag_eval` | 92.3 | 12.4 | 14.2, 14.3, 13.0 | 9.9, 12.2, 10.9 |
+| `react_chain` | 88.5 |  | 89.9, 89.5, 89.6 | 89.6, 90.0, 90.7 |
+| `screening` | 110.0 | 24.5 | 15.9, 20.9, 15.5 | 20.4, 23.3, 20.7 |
+| `ticket_triage` | 80.0 | 12.3 | 10.7, 10.4, 10.4 | 10.6, 10.6, 10.5 |
+| `tree_of_thought` | 97.6 | 24.9 | 20.8, 20.2, 15.8 | 17.9, 19.2, 18.1 |
+| Speedup | | | 4.75, 4.76, 5.02 | 4.96, 4.70, 4.84 |
+| Extra model time | | | 5.9%, 6.4%, 6.9% | 3.9%, 4.2%, 4.2% |
+| CPU over Python's | | | 2.6, 2.2, 2.2 | 2.0, 2.5, 1.9 |
+
+The 5.2x that the manual gave was against an estimate of the plain time, with three scripts at once. That method was not run again.
+
+### Each aim that one machine can measure
+
+| Aim | Reached | At | Why it falls short |
+|---|---|---|---|
+| Every trap is right | All 21 runs, once each, on busy cores | `b507c92a` | |
+| 13 scripts of lost overlap reach 80% of their best | Ten do. In all, 4.4x and 85%. | The same, sharing twelve cores | `lookup_always_502` 59%, `library_chains_rerun` 60%, `lookup_after_post` 75%: [the causes](families-of-misses.md#why-80-is-missed) |
+| 13 scripts of other causes do, with marks | Five do. Seven get from 69% to just under 80%, and `pytest_cases` 65%. | The same | Those have a best of 1.1 to 1.4 s, and the runtime's start takes 0.3 s. |
+| No script is 5% slower | Missed by long prompts, wide fans and short calls | The same | Each call costs 2 to 5 ms, and a long prompt 38 to 70 ms. |
+| Runners take 1.25 times the CPU of runs in order | 1.50: 490 s for 326 s. 0.5.0 took 480 s. | The same, one load of 19 runs | Not profiled. The runs in order had four cores, and the others six. |
+| 80 MB for a live script | 116 MB. 0.5.0 took 124 MB, and a run in order 37 MB. | The same load | Not profiled |
+| A batch takes 1.05 times its floor | 1.01 to 1.03 | `bb70b3b9`, virtual clock | With too few runners, 1.10 to 1.19, against 3.7 to 5.0 in order |
+| Under 3% of slots idle while guesses wait | 15% are idle, but waiting guesses could use only 0.7%. No needed call of 378,000 waited behind one. | The same, `spare_slots.py` | |
+| A gateway takes 0.2 s, and the store 50 transactions | 0.21 to 0.24 s, and 35 or 36, by `gateway_cpu.py` | `b507c92a` | Real machines took more. |
+| The stress loads pass | `collapse`, `many_quotas`, `provider` and `big_batch light` do | See the manual | `big_batch heavy`, `long_script` and both modes of `orphans` miss. |
+
+The stress loads first ran at `bb70b3b9` on fewer cores, and two lanes shared some. `collapse.py` then failed on nine cores, in a part of its line that we cut off, so **that failure is not explained.**
+`big_batch.py heavy` took 16 s to a first call on six cores, the fan 116 s on three, and `many_quotas.py` gained nothing under one quota.
+
+### What got slower
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Added to a side effect that is a request, ms | 4.7, 5.2, 4.4 | 5.5, 6.6, 5.8 |
+| `crowded`, over Python's time | 1.03, 1.12, 1.04 | 1.15, 1.16, 1.12 |
+| `frameworks/common/mcp_stdio`, s, where Python takes 27.6 | 27.3, 27.7, 28.2 | 28.8, 28.8, 30.6, with 35 calls for 24 |
+| `screening` and `blog_graph` | Above | Slower in all three runs |
+
+`library_slow_start` seemed 10% slower on shared cores, with pytest's plugins loaded. Alone and without them, both took 4.0 to 4.3 s.
+Other costs had grown before 0.5.0, unseen: since 0.2.0, long prompts went from 1.04x to 1.2x, and a SQLite query from 15 µs to 84 µs. Those older figures are from another machine.
+With 300 calls in a thread pool, 0.5.0 took 18 to 19 s, for 6 to 7 s now. In three other cases of `wide.py`, its output differed from Python's.
 
 ## The twelve, old and new in turn
+This section and the next two are about the work that followed `87f758e`. The twelve workloads got 7% to 13% faster, for about 5% less CPU.
+Start-up, short requests, clock readings and file reads got slower.
+
 An outside harness, at scale 0.25 with seeded answers and empty state, all twelve at once on an otherwise idle machine with 32 cores
 and CPython 3.11. The columns are seeds 0, 1 and 2. No run was wrong.
 
@@ -271,6 +381,17 @@ The aims are 1.05x, 150 ms at the start and 1 ms a call. A loop is within 5% onc
 | Opening a file to read, append to or create it | `read`, `write`, `create` | **30 µs, 154 µs, 253 µs** |
 
 A small database or Redis call takes 0.13 to 0.76 ms more (`benchmarks/drivers.py`, at `86becf5`). On a cluster, a side effect also waits twice for the store.
+
+### Quotas and teams
+
+These are from before 0.4.0.
+
+| Script in `benchmarks/` | Case | Result |
+|---|---|---|
+| `quota_pressure.py` | Needed calls fill 80% of the quota, on a busy machine | The median speedup is 1.83x to 1.88x under 200 slots, with a worst chain of **0.94x**. Under a limit on requests a minute, it is 1.00x. |
+| `congestion.py` | A provider shrinks or limits its rate, on a virtual clock with 20 seeds | No script saw a refusal. The slowest chain took up to **1.11 times** its time in order, or **1.56 times** under a rate with no headers. |
+| `batch_tail.py` | A batch needs all of 200 slots for ten minutes, on a virtual clock | It takes 1.02 to 1.05 times that floor, against 1.08 to 1.45 in order. |
+| `teams.py` | Of 50 teams, one submits 100,000 rows while half of the runners are replaced, on three busy cores | Shares were within 8.4% of the weights, and a budget was passed by at most 267 tokens. Other teams' runs took up to 16 s to start. |
 
 ### Commands
 
