@@ -152,7 +152,10 @@ class Judge:
                 is_right = ended["out"].startswith(entry["out"])
                 if entry.get("exit_code", 75) != 75:
                     is_right = (entry["out"], entry["exit_code"]) == (ended["out"], ended["shown"]["exit_code"])
-                self.expect(is_right, "live output", run, f"{entry} for {ended['out']!r}")
+                was_cut = any("streamed answer" in park["shown"]["reason"] for park in self.parks[run])
+                is_cut_line = was_cut and ended["out"].startswith(entry["out"].rpartition("\n")[0])
+                promise = "live output of a cut stream" if is_cut_line else "live output"
+                self.expect(is_right, promise, run, f"{entry} for {ended['out']!r}")
                 self.counts["live readers"] += 1
         for entry in self.record["reread"]:
             if ended := self.ended.get(run := name(entry)):
