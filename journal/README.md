@@ -17,14 +17,12 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [The price of a core](price-of-a-core.md)
 - [Sleeps, waits and writes to a URL](sleeps-and-waits.md)
 - [The shadow's copies of a script's data](the-shadows-copies.md)
-- [Three witnesses to a late call](three-witnesses.md)
 
 ## `bench`
 
 - [The baseline](baseline.md)
 - [A blind batch for speed](blind-speed-batch.md)
 - [What the fixes of 0.3.0 cost](cost-of-correctness.md)
-- [Ten everyday scripts, written blind](everyday-scripts.md)
 - [Loads on a cluster, as published at `a2847cd`](load-figures.md)
 - [Loads on the light profile](load-runs.md)
 - [How runs are measured](measuring.md)
@@ -72,7 +70,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 ## `cluster`
 
-- [What a lost zone and 2,000 lost scripts cost](a-lost-zone.md)
 - [Rules for bad disks](bad-disks.md)
 - [Breaking the sealed store](breaking-the-sealed-store.md)
 - [Clusters on a slow machine](clusters-on-a-slow-machine.md)
@@ -91,6 +88,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Rotating the secret](data-keys.md)
 - [Attempts at the early calls' open bugs](early-calls-still-open.md)
 - [Encrypting records whole](encrypted-records.md)
+- [Ten everyday scripts, written blind](everyday-scripts.md)
 - [A model call waits only for what could have changed its model](harmless-commands.md)
 - [Model calls wait for changes to their own server](model-eras.md)
 - [Runners that join](runners-that-join.md)
@@ -107,6 +105,8 @@ Each entry records one decision as it was made, so its figures and file names ar
 ## `gateway`
 
 - [A full gateway](a-full-gateway.md)
+- [What a lost zone and 2,000 lost scripts cost](a-lost-zone.md)
+- [The closing checks of plain use](checks-of-plain-use.md)
 - [The queue, admission, and scripts that kill runners](fair-queue.md)
 - [Moving a live script to another gateway](handover.md)
 - [Late writes](late-writes.md)
@@ -151,7 +151,6 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [One commit for an answer](one-commit-for-an-answer.md)
 - [One record, with names](one-record.md)
 - [What replay did with a tool's body](replay-by-skipping.md)
-- [Replayed output](replayed-output.md)
 - [Retrying without paying again](retry.md)
 
 ## `relay`
@@ -165,6 +164,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Lanes: loops that the interpreter does not enter](lanes.md)
 - [The round that a library's loop loses at its start](lost-rounds.md)
 - [A run's cost, answers and prompts](seeing-a-run.md)
+- [Three witnesses to a late call](three-witnesses.md)
 
 ## `runner`
 
@@ -191,6 +191,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [Databases: doubts in place of a model of each case](database-doubts.md)
 - [What a lost database session had](database-sessions.md)
 - [Timeouts and deadlines while the cluster stalls](deadlines-in-stalls.md)
+- [Details that left the user's pages](details-behind-the-manual.md)
 - [Doubts](doubts.md)
 - [Recording a driver's calls](driver-calls.md)
 - [Starting a call early changes nothing](early-calls-change-nothing.md)
@@ -209,6 +210,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 - [The tests on Python 3.12 and 3.13](other-pythons.md)
 - [Changing files only with proof](proof-before-change.md)
 - [Repeatable clocks and randomness](repeatable-inputs.md)
+- [Replayed output](replayed-output.md)
 - [Resuming by running every body again](rerun.md)
 - [When a command of an idempotent tool may run again](restarting-commands.md)
 - [Attempts at the resume bugs that are still open](resumes-still-open.md)
@@ -244,6 +246,7 @@ Each entry records one decision as it was made, so its figures and file names ar
 
 - [No save or deposal waits for a run's lock](lock-queues.md)
 - [No shared lock waits for a replica](locks-and-commits.md)
+- [Standard output past 64 MiB](long-output.md)
 - [A statement and its checks in one round trip](saves-in-one-round-trip.md)
 - [How a session saves](saving.md)
 - [Sealing finished runs](sealed-runs.md)
