@@ -172,3 +172,9 @@ The first failure's log was not kept, so this is a cause, and not proved to be t
 | A buffered log had a line twice, in 7 of 60 runs with paused processes | [The product's](bugs/buffered_log_repeats_lines_on_resume.md#after-a-second-stop), and no race: the disk had given a new file the inode of an old one. | The product is fixed. |
 | A server waited for an early lookup for good | The test's. An early lookup that arrives last of its round, with the script waiting for it, looked like one in its turn. So the server waited for the next, which had come long before. The failure's log was not kept, and 72 runs with paused processes did not show it. With one lookup delayed, 5 of 6 hung. | It also goes on once the next has been asked as often as this one: 0 of 6. The test of commits had the same wait. |
 | A construct with a connection for each statement guessed a row twice, in 2 of 210 runs with paused processes | The script's exit removed its temporary folder under a pass that lagged. A trace showed one refused `connect`, so that pass lost an update and found the row undone. Such a guess is allowed. A first guess, that a late pass reads later rows, failed no test with delays put there. | Eight constructs leave their folder to the test: 0 of 150. |
+
+## Another install's hard links
+
+Five tests on Python 3.13 parked once too often, all within seconds. A second build had just installed a Python, and conda had linked the same `openssl.cnf` and `libsqlite3` into it.
+A new link changes a file's ctime, so each resume took those files for changed. A loop that made such links failed five of seven of those cases, and all passed without it.
+`.ci/other-pythons` now copies its files. The needless park is the product's, and is among the known issues.

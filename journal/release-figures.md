@@ -403,3 +403,9 @@ These too are from before 0.4.0.
 | `commands.py` | With 20,000 runs, a command takes 0.1 to 0.4 s, or up to 1.6 s for 10,000 rows or 64 MiB of logs. | 2, shared |
 | `batches.py` | For 100,000 rows, a submit takes 5 to 8 s, and `results` 5 to 6 s. | 3, shared |
 | `search.py` | With a million runs, a search takes 10 to 85 ms, or 0.35 s if 100,000 old runs match. | 32, busy |
+
+## `collapse.py` again
+
+It then ran three times on nine cores, with the source of `97f7222e`. Each time calls were back at 92% to 94%, no live gateway was deposed, and no answer was wrong.
+Two runs failed on their links: 11,322 and 11,197 of 12,024 were up at the end, where it wants 99%. So that is the likely cause of the earlier failure too.
+The nine cores were nearly full, and in one failing run the stand-in runners were 3.4 s late. Whether the rig or the gateways let those links go was not traced.

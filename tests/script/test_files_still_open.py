@@ -1,5 +1,7 @@
 """The known issues of files that have no test beside a mended one. Each fails until its bug is gone."""
 
+import time
+
 import pytest
 
 HEAD = "import ctypes, tempfile, threading\nlibc, IS_FIRST = ctypes.CDLL(None), 'CRASH' in os.environ\n"
@@ -93,3 +95,12 @@ os.system("true"), crash(), print(was_ready)
 """
     crashed(attempts, source)
     assert attempts.run().stdout == "False\n"
+
+
+@known("a new link changes the file's ctime, as a write does")
+def test_a_resume_goes_on_after_a_new_link_to_a_file_that_c_code_reads(attempts, tmp_path):
+    (library := tmp_path / "library").write_text("the same")
+    crashed(attempts, f'libc.close(libc.open({bytes(library)}, 0)), os.system("true"), crash(), os.system("true")')
+    time.sleep(0.2)  # Files' times are coarse.
+    (tmp_path / "link").hardlink_to(library)
+    assert attempts.run().code == 0
